@@ -7,10 +7,7 @@
 **Cause.** The stale filter and a proxy's validation reject a write without asking the leader, which alone can rule out a revocation. Both refuse the token once their map has the revocation, and a gateway stops
 answering writes after `revocation_timeout_ms` without the log.
 
-**Fix.** The filter's rejection waits for a read of the revocation version that starts after it, as a joined retry does. All rejections of one tick share that read. A proxy's own rejection waits for the
-leader's reply to its next batch, as a stored commit does. Neither adds a candidate for the leader.
+**Not fixed.** Each rejection would have to wait for a round to the leader, as a joined retry does. Nine in ten proposals are rejected, so that changes the latency and the load of most requests, and makes them fail during an election.
+We did not build it. The filter's state comes from the log before the revocation, which the token was allowed to read.
 
-**Cost.** A rejection takes a round to the leader. Without a leader it is refused with `UNAVAILABLE`, or with `OVERLOADED` once `max_queued_requests` rejections wait. The latency was not measured.
-
-**Tests.** `gateway_that_missed_a_revocation_does_not_reject_a_stale_proposal`, `proxy_that_missed_a_revocation_does_not_reject_a_stale_proposal` and
-`stale_proposals_share_one_check_and_are_rejected_only_if_it_rules_out_a_revocation`
+**Test.** `known_issue_gateway_that_missed_a_revocation_rejects_a_stale_proposal`

@@ -210,7 +210,7 @@ impl Simulation {
         });
     }
 
-    /// Waits for the running requests, and then repeats each one whose client gave up, unless its subject was revoked.
+    /// Waits for the running requests, and then repeats each one whose client gave up.
     fn resolve_requests(&mut self) {
         let is_unresolved = |result: &Option<WriteResult>| match result {
             Some(WriteResult::Refused(_)) => true,
@@ -221,11 +221,8 @@ impl Simulation {
             self.wait_until("all writes have results", |simulation| {
                 simulation.clients.requests.iter().all(|state| state.result.is_some())
             });
-            let is_revoked =
-                |subject: &str| self.cluster.map.is_authorization_outdated(Default::default(), subject);
-            let states = self.clients.requests[first_index..]
-                .iter()
-                .filter(|state| is_unresolved(&state.result) && !is_revoked(&state.request.subject));
+            let states =
+                self.clients.requests[first_index..].iter().filter(|state| is_unresolved(&state.result));
             let unresolved: Vec<_> =
                 states.map(|state| (state.result.clone(), state.request.clone())).collect();
             first_index = self.clients.requests.len();

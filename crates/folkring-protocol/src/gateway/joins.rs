@@ -6,14 +6,11 @@
 //! The first attempt may have passed the leader before its token was revoked, and the retry may arrive afterwards. So a
 //! retry also waits for a *check*: a read of the revocation version that started after it arrived. All retries of one
 //! tick share a check, and it runs while the first attempt does.
-//!
-//! A rejection by the stale filter shows an offer's state, so it waits for such a check too.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::hash::{Hash, Hasher};
 
-use folkring_book::{Operation, Refusal, Rejection, Subject, UnknownCause, WriteResult};
+use folkring_book::{Operation, Refusal, Subject, UnknownCause, WriteResult};
 use rustc_hash::FxHashMap;
 
 use super::{GatewayOutput, PreparedWrite};
@@ -54,33 +51,24 @@ pub(super) enum Attempt {
     Excess,
 }
 
-/// A write whose result does not come from a task of its own.
-struct UnconfirmedWrite {
+struct Retry {
     ticket: u64,
     subject: Subject,
     authorization: Authorization,
-    /// The first check that starts after this write's arrival.
+    /// The first check that starts after this retry's arrival.
     check_id: u64,
-}
-
-impl UnconfirmedWrite {
-    fn new(ticket: u64, write: &PreparedWrite, check_id: u64) -> Self {
-        Self { ticket, subject: write.request.subject.clone(), authorization: write.authorization, check_id }
-    }
 }
 
 #[derive(Default)]
 pub(super) struct Joins {
     /// Has an entry for each first attempt without a result.
-    retries: FxHashMap<JoinKey, Vec<UnconfirmedWrite>>,
+    retries: FxHashMap<JoinKey, Vec<Retry>>,
     /// Retries that have a result and may still lack their check.
-    completed: Vec<(UnconfirmedWrite, WriteResult)>,
+    completed: Vec<(Retry, WriteResult)>,
     /// Whether a result or a check has arrived since `completed` was last searched.
     has_changed: bool,
     /// The retries in `retries` and in `completed`.
     waiting_count: usize,
-    /// The stale filter's rejections, in the order of their checks.
-    rejections: VecDeque<(UnconfirmedWrite, Rejection)>,
     needs_check: bool,
     check_pacer: Pacer,
     started_check_id: u64,
@@ -101,7 +89,13 @@ impl Joins {
                 Attempt::Excess
             }
             Entry::Occupied(entry) => {
-                entry.into_mut().push(UnconfirmedWrite::new(ticket, write, self.started_check_id + 1));
+                let (subject, authorization) = (write.request.subject.clone(), write.authorization);
+                entry.into_mut().push(Retry {
+                    ticket,
+                    subject,
+                    authorization,
+                    check_id: self.started_check_id + 1,
+                });
                 (self.needs_check, self.waiting_count) = (true, self.waiting_count + 1);
                 Attempt::Joined
             }
@@ -113,23 +107,6 @@ impl Joins {
             self.completed.push((retry, result.clone()));
             self.has_changed = true;
         }
-    }
-
-    /// Holds `rejection` until the next check has ended. Returns `false` if `max_queued_requests` are held already.
-    pub(super) fn try_hold_rejection(
-        &mut self,
-        context: &Context,
-        ticket: u64,
-        write: &PreparedWrite,
-        rejection: Rejection,
-    ) -> bool {
-        let has_capacity = self.rejections.len() < context.settings.max_queued_requests;
-        if has_capacity {
-            let write = UnconfirmedWrite::new(ticket, write, self.started_check_id + 1);
-            self.rejections.push_back((write, rejection));
-            self.needs_check = true;
-        }
-        has_capacity
     }
 
     pub(super) fn shrink_storage(&mut self) {
@@ -159,30 +136,26 @@ impl Joins {
         let is_failure = |result: &WriteResult| {
             matches!(result, WriteResult::Refused(_) | WriteResult::Unknown(UnknownCause::Timeout))
         };
-        let mut release_result = |write: UnconfirmedWrite, mut result: WriteResult| {
-            let may_be_revoked = confirmed_id < write.check_id
-                || map.get_revocation_version() < revocation_version
-                || map.is_authorization_outdated(write.authorization, &write.subject);
-            if may_be_revoked && !is_failure(&result) {
-                result = WriteResult::Refused(Refusal::Unavailable);
-            }
-            outputs.push(GatewayOutput::Write {
-                ticket: write.ticket,
-                result,
-                stage_times: StageTimes::default(),
-            });
-        };
-        let is_due = |(retry, result): &mut (UnconfirmedWrite, WriteResult)| {
+        let is_due = |(retry, result): &mut (Retry, WriteResult)| {
             retry.check_id <= self.ended_check_id || is_failure(result)
         };
         for (retry, result) in self.completed.extract_if(.., is_due) {
+            let result = if is_failure(&result) {
+                result
+            } else if confirmed_id < retry.check_id
+                || map.get_revocation_version() < revocation_version
+                || map.is_authorization_outdated(retry.authorization, &retry.subject)
+            {
+                WriteResult::Refused(Refusal::Unavailable)
+            } else {
+                result
+            };
             self.waiting_count -= 1;
-            release_result(retry, result);
-        }
-        while let Some((write, rejection)) =
-            self.rejections.pop_front_if(|(write, _)| write.check_id <= self.ended_check_id)
-        {
-            release_result(write, WriteResult::Rejected(rejection));
+            outputs.push(GatewayOutput::Write {
+                ticket: retry.ticket,
+                result,
+                stage_times: StageTimes::default(),
+            });
         }
     }
 }

@@ -120,7 +120,7 @@ impl Gateway {
         if context.now >= self.revocations_valid_until {
             return self.answer_write(ticket, None, WriteResult::Refused(Refusal::Unavailable));
         }
-        if self.reject_if_stale(context, ticket, None, &write) {
+        if self.reject_if_stale(ticket, None, &write) {
             return;
         }
         match self.joins.add_attempt(context, ticket, &write) {
@@ -181,21 +181,10 @@ impl Gateway {
         self.subscriber.is_current(context)
     }
 
-    fn reject_if_stale(
-        &mut self,
-        context: &Context,
-        ticket: u64,
-        join_key: Option<JoinKey>,
-        write: &PreparedWrite,
-    ) -> bool {
+    fn reject_if_stale(&mut self, ticket: u64, join_key: Option<JoinKey>, write: &PreparedWrite) -> bool {
         let Some(rejection) = self.filter.find_rejection(write) else { return false };
         self.statistics.filtered_count += 1;
-        if let Some(key) = join_key {
-            self.joins.record_result(key, &WriteResult::Rejected(rejection.clone()));
-        }
-        if !self.joins.try_hold_rejection(context, ticket, write, rejection) {
-            self.refuse_write(ticket, None);
-        }
+        self.answer_write(ticket, join_key, WriteResult::Rejected(rejection));
         true
     }
 
@@ -338,7 +327,7 @@ impl Gateway {
             self.admission.take_next(context, &self.proxy_link)
         {
             let join_key = JoinKey::new(&write);
-            if !self.reject_if_stale(context, ticket, join_key, &write) {
+            if !self.reject_if_stale(ticket, join_key, &write) {
                 self.proxy_link.submit_task(context, Caller::Write { ticket, join_key }, &Task::Write(write));
             }
         }

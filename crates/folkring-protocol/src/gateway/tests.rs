@@ -213,36 +213,3 @@ fn joined_retry_gets_the_result_only_after_the_leader_has_ruled_out_a_revocation
         }
     }
 }
-
-#[test]
-fn stale_proposals_share_one_check_and_are_rejected_only_if_it_rules_out_a_revocation() {
-    let build_check =
-        |revocation_version| Response::Revision { commit_revision: Revision(11), revocation_version };
-    let failed_check = Response::Write(WriteResult::Refused(Refusal::Unavailable));
-    for (check, is_confirmed) in [(build_check(0), true), (build_check(7), false), (failed_check, false)] {
-        let settings = Settings { max_queued_requests: 100, ..Settings::default() };
-        let context = &mut build_context(Role::Gateway, settings);
-        let gateway = &mut Gateway { filter: StaleFilter::new(1024, Revision(10)), ..build_gateway(context) };
-        let build_proposal = |id: u64| prepare_proposal("fleet", &id.to_string(), 5, VersionCheck::Exact);
-        let drain_results = |gateway: &mut Gateway| {
-            Vec::from_iter(gateway.drain_outputs().map(|output| match output {
-                GatewayOutput::Write { result, .. } => result,
-                output => panic!("expected a write's result, got {output:?}"),
-            }))
-        };
-        apply_loop(&mut gateway.filter, &build_proposal(0), 5, 11);
-        (1..=101).for_each(|ticket| gateway.submit_write(context, ticket, build_proposal(ticket)));
-        let submits = poll_submits(gateway, context, 0);
-        assert!(matches!(submits[..], [(_, (_, Task::ReadRevocationVersion))]), "{submits:?}");
-        assert_eq!(drain_results(gateway), [WriteResult::Refused(Refusal::Overloaded)]);
-
-        respond(gateway, context, &submits[0], check);
-        assert!(poll_submits(gateway, context, 1).is_empty());
-        let expected = if is_confirmed {
-            WriteResult::Rejected(gateway.filter.find_rejection(&build_proposal(1)).unwrap())
-        } else {
-            WriteResult::Refused(Refusal::Unavailable)
-        };
-        assert_eq!(drain_results(gateway), vec![expected; 100]);
-    }
-}

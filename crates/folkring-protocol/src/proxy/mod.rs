@@ -228,11 +228,11 @@ impl Proxy {
             Decision::CertifyRejection { rejection, is_permanent } => {
                 self.submitter.add_candidate(context, request, Some((rejection, is_permanent)));
             }
-            // This result needs no verdict, but only the leader can rule out a revocation that this map lacks.
-            Decision::Respond(Response::Write(WriteResult::Committed(_) | WriteResult::Rejected(_)))
+            // A stored result needs no verdict, but only the leader can rule out a revocation that this map lacks.
+            Decision::Respond(Response::Write(WriteResult::Committed(_)))
                 if request.read_revision.is_none() =>
             {
-                request.has_final_result = true;
+                request.has_stored_commit = true;
                 self.start_attempt(context, request, true)
             }
             Decision::Respond(response) => self.responder.respond(context, request, response),

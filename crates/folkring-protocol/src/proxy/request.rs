@@ -57,8 +57,8 @@ pub(super) struct RequestState {
     /// The leader has returned a candidate of this request for another validation.
     pub(super) was_returned: bool,
     pub(super) has_awaited_rival: bool,
-    /// `observations` determines a commit or a rejection, which waits only for `read_revision`.
-    pub(super) has_final_result: bool,
+    /// `observations` holds a committed result, which waits only for `read_revision`.
+    pub(super) has_stored_commit: bool,
     /// In the order of [`Task::visit_checks`].
     pub(super) observations: Vec<Observation>,
     /// The distinct positions of the replicas that gave `observations`.
@@ -84,7 +84,7 @@ impl RequestState {
             bypasses_cache: false,
             was_returned: false,
             has_awaited_rival: false,
-            has_final_result: false,
+            has_stored_commit: false,
             observations: Vec::new(),
             positions: SmallVec::new(),
         }

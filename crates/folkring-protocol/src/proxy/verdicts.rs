@@ -72,7 +72,7 @@ impl Proxy {
                 );
             } else {
                 request.read_revision = Some(commit_revision);
-                if std::mem::take(&mut request.has_final_result) {
+                if std::mem::take(&mut request.has_stored_commit) {
                     self.handle_validated(context, request);
                 } else {
                     self.revalidate_request(context, request, commit_revision);
