@@ -150,6 +150,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [backup-during-slot-move](backup-during-slot-move.md) | A slot move ended a long backup |
 | [book-outage](book-outage.md) | A book that answered throughout an outage |
 | [cancel-all-after-result](cancel-all-after-result.md) | A cancel-all closed an offer after its result |
+| [cancel-during-a-slot-move](cancel-during-a-slot-move.md) | A committed cancel-all left an offer open after a recovery |
 | [catalog-format](catalog-format.md) | Release 0.2.0 aborted on a new catalog |
 | [concurrent-imports](concurrent-imports.md) | Concurrent imports |
 | [console-after-sign-out](console-after-sign-out.md) | The console after a sign-out |
@@ -210,15 +211,21 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [import-changed-references](import-changed-references.md) | References that a spreadsheet changes |
 | [import-closed-remainder](import-closed-remainder.md) | The remainder of an offer that closed with another total |
 | [import-corrected-sibling](import-corrected-sibling.md) | A new row with the earlier terms of a sibling |
+| [import-dry-run-closed-count](import-dry-run-closed-count.md) | A dry run counted a closed offer as absent |
 | [import-edit-ids](import-edit-ids.md) | The ids of an import's edits |
 | [import-empty-offer-id](import-empty-offer-id.md) | An alternative without its `offer_id` |
 | [import-equal-offers](import-equal-offers.md) | Imports miscount equal offers after corrections |
+| [import-ids-of-0-2-0](import-ids-of-0-2-0.md) | The import missed two kinds of write by release 0.2.0 |
 | [import-line-endings](import-line-endings.md) | CR CR LF line endings |
 | [import-named-offer](import-named-offer.md) | A new row took the offer that another row named |
+| [import-of-0-2-0-skips-row](import-of-0-2-0-skips-row.md) | The import of release 0.2.0 skips a row after this release corrected an offer back |
 | [import-offer-counted-twice](import-offer-counted-twice.md) | One offer counted for two rows |
 | [import-old-post-counted-twice](import-old-post-counted-twice.md) | An offer of release 0.2.0 counted for two rows |
+| [import-owner-edit](import-owner-edit.md) | An unchanged file posted a row again after an owner's edit |
+| [import-repeated-edit](import-repeated-edit.md) | Concurrent imports applied an edit twice |
 | [import-rows-above-header](import-rows-above-header.md) | Offers above the header |
 | [import-shared-references](import-shared-references.md) | Imports of offers that share a reference |
+| [import-unseen-closed-offer](import-unseen-closed-offer.md) | The id of a closed offer counted as another cluster's |
 | [import-updated-remainder](import-updated-remainder.md) | A corrected remainder was posted again |
 | [interrupted-restore](interrupted-restore.md) | A killed restore left a directory that could not be used |
 | [invented-offer-ids](invented-offer-ids.md) | An invented offer id read the whole archive |

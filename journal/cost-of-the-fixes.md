@@ -32,6 +32,7 @@ Commit `1d2b9f6` has the final form of both fixes, and ran once. It had no viola
 **That run was still invalid**, with a send delay of 3.9 ms at p99 and 371 ms at p99.9. Its virtual CPUs waited 247 s in total for their host, which may be the cause. That is unconfirmed.
 
 A run at `2084ad6` was invalid in the same way, with a send delay of 6.2 ms at p99 while its virtual CPUs waited 545 s. It had no violation and met every other limit, but its maximum feed lag was 10.7 s.
+Four partitions of 10 s on 14 machines did not reproduce that at `c9870c9`, so its cause is unknown.
 
 ## Later fixes
 
@@ -44,3 +45,15 @@ The first comparison was repeated between `4081e11` and `2084ad6`, on a noisier 
 | Import of 6 million offers, in s | 22.6 (22.3 to 26.2) | 57.4 (56.8 to 59.7) |
 
 The import's cost probably comes from its [second id for each row](import-across-releases.md).
+
+## Rejections that wait for the leader
+
+`4081e11` and `96787a9` alternated three times each with `folkring.toml` at scale 1 for 30 s and `--machines 42`. Every run met every limit, with no violation and no unverified event.
+The second commit still had the [attempt to confirm the token of each rejection](rejections-for-a-revoked-token.md), which was reverted. Times are in ms.
+
+| Figure | `4081e11` | `96787a9` |
+|---|---|---|
+| Cleared loop, p99 | 6.88 (6.56 to 7.07) | 7.04 (6.82 to 7.30) |
+| Feed lag, p99 | 12.29 (11.58 to 12.61) | 12.42 (12.29 to 12.48) |
+| Rejection, p50 | 2.16 (2.10 to 2.21) | 5.12 (5.12 to 5.15) |
+| Rejection, p99 | 5.02 (4.80 to 5.12) | 8.51 (8.32 to 8.77) |

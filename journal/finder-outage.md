@@ -10,4 +10,6 @@
 
 **Failed attempt.** The first test only paused the shards, and timed out with the fix too. Its cluster has a `request_timeout_ms` of 60 s, which probably delayed each failure.
 
+**Cost.** A caller must handle that error.
+
 **Test.** `finder_that_stops_when_idle_reports_an_outage_during_its_download`.

@@ -11,7 +11,10 @@ that the controller [has replaced](replaced-last-holder.md), and a recovery read
 **Rejected.** Deletion at the moment of removal is simpler. But a recovery of the log can undo the last maps, or drop nodes that the controller never replaced. The hour therefore still applies
 while the machine receives no node, and whenever the log generation has changed since the supervisor last saw the node in its map.
 
+**Cost.** An operator no longer has that hour to inspect the old files.
+
 **Limits.** The supervisor knows that generation only in memory, and assumes 0 after its own restart. In a cluster that has recovered its log, a restart between the removal and the next join
 thus leaves the directories for an hour. A disk without space for the map itself was not tested; its supervisor cannot learn of the removal.
 
 **Tests.** `machine_deletes_its_replaced_replicas_before_it_copies_new_ones` and `space_is_not_reclaimed_from_a_node_that_a_log_recovery_may_have_dropped`.
+`known_issue_restarted_machine_keeps_its_replaced_replicas_after_a_log_recovery` is expected to fail.

@@ -1,10 +1,11 @@
 //! Changes of the cluster's shape while loops clear.
 
+use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::local::Fault;
 use folkring_protocol::{MachineId, Role, ShardId};
 use serde_json::json;
 
-use crate::api::wait_until;
+use crate::api::{Api, wait_until};
 use crate::support::*;
 use crate::workload::Workload;
 
@@ -51,10 +52,8 @@ fn drains_a_machine_and_resumes_it() {
     workload.verify_results();
 }
 
-#[test]
-fn machine_deletes_its_replaced_replicas_before_it_copies_new_ones() {
-    let cluster = start_custom_cluster(4, &[]);
-    let directory = cluster.directory();
+/// Drains machine 1, calls `after_drain`, and moves other replicas to that machine.
+fn assert_replaced_replicas_are_deleted(directory: &ClusterDirectory, after_drain: impl FnOnce()) {
     let machine = directory.get_machine(MachineId(1));
     wait_until_healthy(directory);
     let map = directory.read_map().unwrap();
@@ -63,12 +62,35 @@ fn machine_deletes_its_replaced_replicas_before_it_copies_new_ones() {
     run_command(directory, "cluster drain-machine 1").unwrap();
     wait_for_status(directory, |status| status.is_healthy() && status.machines[1].nodes.len() == 1);
     assert!(!old_paths.is_empty() && old_paths.iter().all(|path| path.exists()), "{old_paths:?}");
+    after_drain();
     run_command(directory, "cluster resume-machine 1").unwrap();
     run_command(directory, "cluster drain-machine 0").unwrap();
     wait_for_status(directory, |status| {
         status.machines[1].nodes.iter().any(|node| node.role == "shard" && node.healthy)
     });
     assert!(!old_paths.iter().any(|path| path.exists()), "one of {old_paths:?} still exists");
+}
+
+#[test]
+fn machine_deletes_its_replaced_replicas_before_it_copies_new_ones() {
+    assert_replaced_replicas_are_deleted(start_custom_cluster(4, &[]).directory(), || {});
+}
+
+/// A restarted supervisor cannot tell these replicas from ones that the recovery has dropped.
+#[test]
+#[should_panic(expected = "still exists")]
+fn known_issue_restarted_machine_keeps_its_replaced_replicas_after_a_log_recovery() {
+    let cluster = start_custom_cluster(4, &[]);
+    let directory = cluster.directory();
+    Api::for_gateway(&cluster, 0).post_offer(json!({}));
+    wait_until_healthy(directory);
+    cluster.inject_fault(&[0, 1, 2, 3], Fault::Kill).unwrap();
+    cluster.recover_machines(&[0, 1, 3]).unwrap();
+    wait_until(|| run_command(directory, "cluster accept-surviving-disks --confirm").is_ok());
+    cluster.recover_machines(&[2]).unwrap();
+    assert_replaced_replicas_are_deleted(directory, || {
+        run_command(directory, "cluster restart 1").unwrap();
+    });
 }
 
 #[test]
