@@ -152,6 +152,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [cancel-all-after-result](cancel-all-after-result.md) | A cancel-all closed an offer after its result |
 | [cancel-during-a-slot-move](cancel-during-a-slot-move.md) | A committed cancel-all left an offer open after a recovery |
 | [catalog-format](catalog-format.md) | Release 0.2.0 aborted on a new catalog |
+| [clients-after-a-denied-token](clients-after-a-denied-token.md) | Clients treat one denial as final, and large batches outlast their timeout |
 | [concurrent-imports](concurrent-imports.md) | Concurrent imports |
 | [console-after-sign-out](console-after-sign-out.md) | The console after a sign-out |
 | [continued-old-log](continued-old-log.md) | A continued log that an absent machine was ahead of |
@@ -225,6 +226,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [import-repeated-edit](import-repeated-edit.md) | Concurrent imports applied an edit twice |
 | [import-rows-above-header](import-rows-above-header.md) | Offers above the header |
 | [import-shared-references](import-shared-references.md) | Imports of offers that share a reference |
+| [import-skips-a-row-after-foreign-edits](import-skips-a-row-after-foreign-edits.md) | An import skips a new row after edits that it cannot see |
 | [import-unseen-closed-offer](import-unseen-closed-offer.md) | The id of a closed offer counted as another cluster's |
 | [import-updated-remainder](import-updated-remainder.md) | A corrected remainder was posted again |
 | [interrupted-restore](interrupted-restore.md) | A killed restore left a directory that could not be used |
