@@ -1,7 +1,7 @@
 //! What gateways, nodes and the operator's commands share: the node transport with its TLS, tokens, a machine's files,
 //! and direct requests to nodes.
 //!
-//! `folkring-gateway`, `folkring-node` and `folkring-deployment` build on this crate, which knows none of them.
+//! `folkring-frontend`, `folkring-node` and `folkring-deployment` build on this crate, which knows none of them.
 
 pub mod addresses;
 pub mod bundle;

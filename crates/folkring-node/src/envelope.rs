@@ -1,6 +1,6 @@
 //! The complete message type of a link. `folkring-host` cannot name it, because it includes the gateways' messages.
 
-pub type Envelope = folkring_host::operator::Envelope<folkring_gateway::StatisticsMessage>;
+pub type Envelope = folkring_host::operator::Envelope<folkring_frontend::StatisticsMessage>;
 
 #[cfg(test)]
 mod tests {

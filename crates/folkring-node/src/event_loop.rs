@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use folkring_gateway::FrontEnd;
+use folkring_frontend::FrontEnd;
 use folkring_host::addresses::resolve_node_address;
 use folkring_host::bundle::{ClusterConfig, SavedMap};
 use folkring_host::host_usage::{ContentionMeter, CpuTimes, HostUsage, LoadMeter, LossMeter};

@@ -22,7 +22,7 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use folkring_gateway::{FrontEnd, FrontEndConfig, start_front_end};
+use folkring_frontend::{FrontEnd, FrontEndConfig, start_front_end};
 use folkring_host::addresses::{bind_host_port, format_socket_name, uses_client_tls};
 use folkring_host::bundle::ClusterConfig;
 use folkring_host::files::{create_private_directory, remove_file};

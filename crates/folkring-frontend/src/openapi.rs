@@ -1,5 +1,5 @@
 //! Derives `docs/openapi.json` from the route table and the schema, and fails if the file differs.
-//! To rewrite the file, run `UPDATE_OPENAPI=1 cargo test -p folkring-gateway openapi`.
+//! To rewrite the file, run `UPDATE_OPENAPI=1 cargo test -p folkring-frontend openapi`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
