@@ -65,7 +65,7 @@ pub fn run_node(
     if std::thread::available_parallelism()?.get() == 1 {
         // Every write waits for the machine log, and none for the replicas beside it.
         match role {
-            Role::MACHINE_LOG => time_slice::set_short_time_slice(true),
+            Role::MachineLog => time_slice::set_short_time_slice(true),
             _ => disable_wakeup_preemption(),
         }
     }

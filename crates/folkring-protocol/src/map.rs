@@ -3,6 +3,7 @@
 mod extension;
 mod layout;
 mod revocation;
+mod role;
 mod time_floors;
 mod time_rewinds;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::extension::MapExtension;
 pub use self::layout::{Layout, Load, Plan};
 pub use self::revocation::{Authorization, Revocations, TokenIdentity, compute_fingerprint};
+pub use self::role::{RelayTier, Role};
 pub use self::time_floors::TimeFloors;
 pub use self::time_rewinds::{TimeRewind, TimeRewinds};
 
@@ -60,58 +62,6 @@ pub enum Retirement {
     /// It keeps only a gateway.
     Drain,
     Remove,
-}
-
-/// What a relay carries. The retired tiers occur only in maps of storage format 2, from which the controller removes them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum RelayTier {
-    /// The proxies' projection of the log, for proxies and feed relays.
-    Zone,
-    /// The log with its uncommitted entries, for the machine logs of a zone.
-    StorageGroup,
-    /// On a storage machine, above its shards.
-    Machine,
-    /// Retired.
-    FeedRoot,
-    /// Retired.
-    Trunk,
-    /// Retired.
-    FeedGroup,
-    /// The gateways' projection of the log.
-    Feed,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Role {
-    Gateway,
-    Proxy,
-    Shard(ShardId),
-    Sequencer,
-    Relay(RelayTier),
-}
-
-impl Role {
-    /// Stored maps encode a machine log as a tier of relay.
-    pub const MACHINE_LOG: Self = Self::Relay(RelayTier::Machine);
-    pub const STORAGE_RELAY: Self = Self::Relay(RelayTier::StorageGroup);
-
-    /// Whether only gateways are below a node with this role.
-    pub fn is_feed_relay(self) -> bool {
-        matches!(
-            self,
-            Self::Relay(RelayTier::FeedRoot | RelayTier::Trunk | RelayTier::FeedGroup | RelayTier::Feed)
-        )
-    }
-
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Gateway => "gateway",
-            Self::Proxy => "proxy",
-            Self::Shard(_) => "shard",
-            Self::Sequencer => "sequencer",
-            Self::Relay(_) => "relay",
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -247,19 +197,19 @@ impl ClusterMap {
     /// Whether `node_id` is the machine log on the machine of `replica`.
     pub fn is_machine_log_of(&self, node_id: NodeId, replica: NodeId) -> bool {
         (self.nodes.get(&node_id).zip(self.nodes.get(&replica))).is_some_and(|(spec, replica)| {
-            spec.role == Role::MACHINE_LOG && spec.machine_id == replica.machine_id
+            spec.role == Role::MachineLog && spec.machine_id == replica.machine_id
         })
     }
 
     pub fn find_machine_log(&self, replica: NodeId) -> Option<NodeId> {
-        self.list_nodes(Role::MACHINE_LOG).find(|&node_id| self.is_machine_log_of(node_id, replica))
+        self.list_nodes(Role::MachineLog).find(|&node_id| self.is_machine_log_of(node_id, replica))
     }
 
     /// The node to which `sender` passes a validation request for `replica`.
     pub fn get_validation_hop(&self, sender: NodeId, replica: NodeId) -> NodeId {
         let relay = self.nodes.get(&replica).and_then(|spec| spec.validation_relay);
         // A relay never forwards to another, even if its map differs from the proxy's.
-        let is_relay = self.nodes.get(&sender).is_none_or(|spec| matches!(spec.role, Role::Relay(_)));
+        let is_relay = self.nodes.get(&sender).is_none_or(|spec| spec.role.forwards_log());
         relay.filter(|_| !is_relay).unwrap_or(replica)
     }
 }

@@ -13,8 +13,7 @@ use crate::certification::VerdictBatch;
 use crate::pacing::Tick;
 use crate::query::{ShardQuery, ShardReply};
 use crate::sequencer::{CommitNotice, SequencerMessage};
-use crate::shard::ShardMessage;
-use crate::shard::inspection::{InspectionReply, InspectionRequest};
+use crate::shard::log_recovery::{RecoveryReply, RecoveryRequest};
 use crate::status::{ClusterStatus, NodeHealth};
 use crate::stream::{DurableReport, FetchReply, FetchRequest, PublisherMessage, SubscriberMessage};
 use crate::validation::{BatchName, ValidationPart, ValidationReply};
@@ -154,7 +153,8 @@ pub enum Message {
     },
 
     Sequencer(SequencerMessage),
-    Shard(ShardMessage),
+    /// Between shard replicas, which alone decode it.
+    Shard(Bytes),
 
     /// The reply to a `Submit` that names another process or none.
     ProxyIncarnation {
@@ -201,13 +201,13 @@ pub enum Message {
     CertifyRefused(BatchName),
 
     /// To a shard replica, from a sequencer that executes `AcceptSurvivingDisks`.
-    Inspect {
+    Recover {
         attempt_id: u64,
-        request: InspectionRequest,
+        request: RecoveryRequest,
     },
-    Inspected {
+    RecoveryReply {
         attempt_id: u64,
-        reply: InspectionReply,
+        reply: RecoveryReply,
     },
     /// A paused replica to its machine log. Its disk ends at `position`, where the map has `map_version`.
     ReadSuffix {
@@ -245,8 +245,8 @@ impl Message {
             Self::Health { nodes, .. } if nodes.is_empty() => Channel::Bulk,
             Self::Sequencer(message) => message.channel(),
             Self::Shard(_) | Self::Hint(_) => Channel::Bulk,
-            Self::Inspect { request, .. } => request.channel(),
-            Self::Inspected { reply, .. } => reply.channel(),
+            Self::Recover { request, .. } => request.channel(),
+            Self::RecoveryReply { reply, .. } => reply.channel(),
             _ => Channel::Clearing,
         }
     }

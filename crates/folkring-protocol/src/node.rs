@@ -19,7 +19,7 @@ use crate::proxy::Proxy;
 use crate::relay::Relay;
 use crate::sequencer::Sequencer;
 use crate::shard::Shard;
-use crate::shard::inspection::{InspectionReply, InspectionRequest};
+use crate::shard::log_recovery::{RecoveryReply, RecoveryRequest};
 use crate::status::{MachineReport, NodeHealth, NodeStatus, OWN_DELAY_GAUGE, RoleStatus};
 use crate::{ClusterMap, Context, DiskCompletion, Instant, Message, NodeId, Pacer, Role, Settings};
 
@@ -83,11 +83,11 @@ fn open_role(context: &mut Context, config: &NodeConfig) -> Result<Box<dyn RoleM
     Ok(match spec.role {
         Role::Gateway => Box::new(Gateway::new(context)),
         Role::Proxy => Box::new(Proxy::new(context)),
-        Role::MACHINE_LOG => Box::new(MachineLog::open(context, config)?),
+        Role::MachineLog => Box::new(MachineLog::open(context, config)?),
         Role::Relay(_) => Box::new(Relay::new(context)),
         Role::Sequencer => Box::new(Sequencer::open(context, config)?),
         Role::Shard(shard_id) => {
-            crate::shard::inspection::mark_original_disk(config)?;
+            crate::shard::log_recovery::mark_original_disk(config)?;
             Box::new(Shard::open(context, config, shard_id)?)
         }
     })
@@ -138,10 +138,10 @@ impl Node {
                     (self.role.get_status(&self.context).revision, estimate_own_delay(&self.context));
                 return self.context.send_message(from, Message::SourceProbed { tag, revision, own_delay });
             }
-            &Message::Inspect { attempt_id, request: InspectionRequest::ReadMap { map_version } } => {
+            &Message::Recover { attempt_id, request: RecoveryRequest::ReadMap { map_version } } => {
                 let newer_map = Some(self.context.map().clone()).filter(|map| map.version > map_version);
-                let reply = InspectionReply::Map { newer_map };
-                return self.context.send_message(from, Message::Inspected { attempt_id, reply });
+                let reply = RecoveryReply::Map { newer_map };
+                return self.context.send_message(from, Message::RecoveryReply { attempt_id, reply });
             }
             Message::Map(map) => return self.context.update_map(map),
             Message::Health { map_version, .. } if *map_version < self.context.map().version => {

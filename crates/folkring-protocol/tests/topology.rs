@@ -121,7 +121,7 @@ fn storage_relays_receive_only_their_share_of_the_slots() {
         options.plan.load = Load::from_scale(scale);
         let map = plan_cluster(vec![Default::default(); machine_count], &options).unwrap();
         let count_slots = |relay| collect_relayed_slots(&map, relay).unwrap().iter().count();
-        let slot_count: usize = map.list_nodes(Role::MACHINE_LOG).map(count_slots).sum();
+        let slot_count: usize = map.list_nodes(Role::MachineLog).map(count_slots).sum();
         assert_eq!(slot_count, 3 * map.slot_owners.len(), "{machine_count} machines");
     }
 }

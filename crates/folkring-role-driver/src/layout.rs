@@ -113,7 +113,7 @@ fn format_role_name(map: &ClusterMap, node_id: NodeId) -> String {
     match map.nodes[&node_id].role {
         Role::Sequencer if map.list_nodes(Role::Sequencer).next() == Some(node_id) => LEADER.into(),
         Role::Sequencer => FOLLOWER.into(),
-        Role::Shard(_) | Role::MACHINE_LOG => "storage".into(),
+        Role::Shard(_) | Role::MachineLog => "storage".into(),
         _ => map.describe_job(node_id).replace(' ', "-"),
     }
 }

@@ -215,10 +215,10 @@ impl fmt::Display for TrafficReport {
             MachineLoad { machine_count, messages_per_second, message_rates, bytes_per_second, peer_count },
         ) in &self.loads
         {
-            let name = if let Role::Relay(tier) = role {
-                format!("relay ({tier:?})")
-            } else {
-                role.as_str().to_owned()
+            let name = match role {
+                Role::Relay(tier) => format!("relay ({tier:?})"),
+                Role::MachineLog => "machine log".to_owned(),
+                role => role.as_str().to_owned(),
             };
             let megabytes = *bytes_per_second as f64 / 1e6;
             let rates: String =

@@ -333,7 +333,7 @@ fn generate_slot_move(cluster: &mut Cluster) -> AdminCommand {
 }
 
 fn has_disk(role: Role) -> bool {
-    matches!(role, Role::Sequencer | Role::Shard(_) | Role::MACHINE_LOG)
+    matches!(role, Role::Sequencer | Role::Shard(_) | Role::MachineLog)
 }
 
 /// Favors the leader, the other sequencers and the busiest proxy.

@@ -25,16 +25,14 @@ impl Simulation {
         }
         // The relays' buffers would let the shards catch up.
         for node_id in Vec::from_iter(self.cluster.hosts.keys().copied()) {
-            if matches!(self.cluster.hosts[&node_id].role, Role::Relay(_))
-                && self.cluster.random.random_bool(0.9)
-            {
+            if self.cluster.hosts[&node_id].role.forwards_log() && self.cluster.random.random_bool(0.9) {
                 self.cluster.crash_node(node_id, CrashKind::Kill);
             }
         }
         // Only the machine logs then have the last acknowledged writes.
         if self.cluster.random.random() {
             for node_id in Vec::from_iter(self.cluster.hosts.keys().copied()) {
-                if matches!(self.cluster.hosts[&node_id].role, Role::Shard(_) | Role::MACHINE_LOG) {
+                if matches!(self.cluster.hosts[&node_id].role, Role::Shard(_) | Role::MachineLog) {
                     self.cluster.crash_node(node_id, CrashKind::PowerLoss);
                 }
             }
@@ -55,7 +53,7 @@ impl Simulation {
         let (mut lagging, probability) = (Vec::new(), self.cluster.random.random_range(0.0..0.7));
         for _ in 0..3 {
             let replicas = self.cluster.map.shards.iter().flat_map(|shard| shard.replicas);
-            let node_ids = replicas.chain(self.cluster.map.list_nodes(Role::MACHINE_LOG));
+            let node_ids = replicas.chain(self.cluster.map.list_nodes(Role::MachineLog));
             lagging.extend(node_ids.filter(|_| self.cluster.random.random_bool(probability)));
             let lagging = lagging.clone();
             self.cluster.network.intercept_messages(MessageFate::Drop, move |envelope| {

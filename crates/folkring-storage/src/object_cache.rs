@@ -17,7 +17,7 @@ type RangeKey = (String, u64, u64);
 
 /// When `recent` is full it replaces `older`, so a range stays for as long as it is used.
 #[derive(Debug, Default)]
-struct Generations {
+struct Segments {
     recent: BTreeMap<RangeKey, Bytes>,
     recent_bytes: usize,
     older: BTreeMap<RangeKey, Bytes>,
@@ -27,17 +27,17 @@ struct Generations {
 pub struct CachedObjectStore {
     store: Arc<dyn ObjectStore>,
     capacity_bytes: usize,
-    generations: Mutex<Generations>,
+    segments: Mutex<Segments>,
 }
 
 impl CachedObjectStore {
     pub fn new(store: Arc<dyn ObjectStore>, capacity_bytes: usize) -> Self {
-        Self { store, capacity_bytes, generations: Mutex::default() }
+        Self { store, capacity_bytes, segments: Mutex::default() }
     }
 
     /// Call it when data turns out to be corrupt, so that the next read gets another copy.
     pub fn clear(&self) {
-        *self.generations.lock() = Generations::default();
+        *self.segments.lock() = Segments::default();
     }
 }
 
@@ -51,22 +51,21 @@ impl ObjectStore for CachedObjectStore {
     }
 
     fn read_range(&self, name: &str, offsets: Range<u64>) -> io::Result<Bytes> {
-        let (key, mut generations) = ((name.to_owned(), offsets.start, offsets.end), self.generations.lock());
-        if let Some(data) = generations.recent.get(&key) {
+        let (key, mut segments) = ((name.to_owned(), offsets.start, offsets.end), self.segments.lock());
+        if let Some(data) = segments.recent.get(&key) {
             return Ok(data.clone());
         }
-        let older_data = generations.older.remove(&key);
-        drop(generations);
+        let older_data = segments.older.remove(&key);
+        drop(segments);
         // The store's result can be a small part of a large network buffer.
         let read_copy = || self.store.read_range(name, offsets).map(|data| Bytes::copy_from_slice(&data));
-        let (data, mut generations) = (older_data.map_or_else(read_copy, Ok)?, self.generations.lock());
+        let (data, mut segments) = (older_data.map_or_else(read_copy, Ok)?, self.segments.lock());
         let byte_count = data.len() + ENTRY_OVERHEAD_BYTES;
-        if generations.recent_bytes + byte_count > self.capacity_bytes / 2 {
-            *generations =
-                Generations { older: std::mem::take(&mut generations.recent), ..Default::default() };
+        if segments.recent_bytes + byte_count > self.capacity_bytes / 2 {
+            *segments = Segments { older: std::mem::take(&mut segments.recent), ..Default::default() };
         }
-        generations.recent_bytes += byte_count;
-        generations.recent.insert(key, data.clone());
+        segments.recent_bytes += byte_count;
+        segments.recent.insert(key, data.clone());
         Ok(data)
     }
 }

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 pub const FORMAT_VERSION: u8 = 2;
 /// The version of the messages between nodes. Nodes with different versions refuse each other.
-pub const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 6;
 pub const HEADER_BYTES: usize = 9;
 /// The largest encoded message. A sender drops a larger one and reports the link as down.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;

@@ -38,11 +38,11 @@ pub struct StaleFilter {
     entry_count: usize,
     /// Direct-mapped by offer id.
     pages: Vec<Option<Box<[Entry; PAGE_ENTRY_COUNT]>>>,
-    /// Fingerprints of loop ids: the current generation and the previous one.
+    /// Fingerprints of loop ids: the current segment and the previous one.
     loop_ids: [FxHashSet<u32>; 2],
-    /// The revision after which each generation starts. The second is the floor.
-    generation_starts: [Revision; 2],
-    generation_capacity: usize,
+    /// The revision after which each segment starts. The second is the floor.
+    segment_starts: [Revision; 2],
+    segment_capacity: usize,
     /// Each change with its revision and whether it is an edit. Empty between batches.
     pending_changes: Vec<(Revision, Change, bool)>,
     pending_loop_ids: Vec<u32>,
@@ -55,8 +55,8 @@ impl StaleFilter {
             entry_count,
             pages: vec![None; entry_count.div_ceil(PAGE_ENTRY_COUNT)],
             loop_ids: Default::default(),
-            generation_starts: [start; 2],
-            generation_capacity: entry_count / 5,
+            segment_starts: [start; 2],
+            segment_capacity: entry_count / 5,
             pending_changes: Vec::new(),
             pending_loop_ids: Vec::new(),
         }
@@ -107,10 +107,10 @@ impl StaleFilter {
         });
         self.record_pending_changes();
         self.loop_ids[0].extend(self.pending_loop_ids.drain(..));
-        if self.loop_ids[0].len() > self.generation_capacity {
+        if self.loop_ids[0].len() > self.segment_capacity {
             self.loop_ids.swap(0, 1);
             self.loop_ids[0].clear();
-            self.generation_starts = [batch.position.revision, self.generation_starts[0]];
+            self.segment_starts = [batch.position.revision, self.segment_starts[0]];
         }
         summary
     }
@@ -130,7 +130,7 @@ impl StaleFilter {
         if entry.offer_id != change.offer_id {
             *entry = Entry { offer_id: change.offer_id, ..Entry::default() };
         }
-        if entry.first_revision <= self.generation_starts[1] {
+        if entry.first_revision <= self.segment_starts[1] {
             (entry.base_version, entry.first_revision) = (change.previous_version, revision);
         }
         if is_edit {
@@ -155,7 +155,7 @@ impl StaleFilter {
         if entry.offer_id != leg.offer_id || leg.version >= entry.version {
             return None;
         }
-        let floor = self.generation_starts[1];
+        let floor = self.segment_starts[1];
         if leg.version < floor && (leg.version < entry.base_version || entry.first_revision <= floor) {
             return None;
         }

@@ -37,7 +37,7 @@ struct Fixture {
 impl Fixture {
     fn open(disk: Arc<MemoryFileSystem>) -> Self {
         let mut context = build_context(
-            Role::MACHINE_LOG,
+            Role::MachineLog,
             Settings { shard_segment_bytes: 16 << 10, ..Settings::default() },
         );
         let (node_id, map, settings) = (context.node_id, context.map().clone(), context.settings.clone());

@@ -111,7 +111,7 @@ impl ClusterMap {
             Role::Relay(RelayTier::Zone) => "zone relay",
             Role::Relay(RelayTier::Feed) => "feed relay",
             Role::STORAGE_RELAY => "storage relay",
-            Role::MACHINE_LOG => "machine log",
+            Role::MachineLog => "machine log",
             role => role.as_str(),
         }
     }

@@ -79,7 +79,7 @@ fn write_replacement(file_system: &dyn FileSystem) -> Result<()> {
 
 /// Makes the next start recover as from a corruption of `file_name`. Call it after [`write_replacement`].
 fn abandon_file(file_system: &Arc<dyn FileSystem>, file_name: &str) -> Result<()> {
-    if Shard::abandon_generation(file_system, file_name)? {
+    if Shard::abandon_file_set(file_system, file_name)? {
         return Ok(());
     }
     file_system.rename_file(REPLACEMENT_NAME, file_name)?;

@@ -191,7 +191,7 @@ mod tests {
             let context = &mut build_context(Role::Sequencer, Settings::default());
             let mut map = ClusterMap { version: 2, ..ClusterMap::clone(context.map()) };
             map.nodes.get_mut(&context.node_id).unwrap().role = Role::Relay(tier);
-            let subscribers = [Role::Gateway, Role::Proxy, Role::MACHINE_LOG, Role::Relay(RelayTier::Trunk)]
+            let subscribers = [Role::Gateway, Role::Proxy, Role::MachineLog, Role::Relay(RelayTier::Trunk)]
                 .map(|role| map.list_nodes(role).next().unwrap_or(map.next_node_id));
             context.update_map(&map.into());
             let is_served = subscribers.map(|subscriber| {

@@ -13,13 +13,13 @@ use smallvec::SmallVec;
 use crate::topology::compute_voter_count;
 use crate::{ClusterMap, NodeId};
 
-/// A node id, followed by a generation that is new whenever the node starts without a log.
+/// A node id, followed by a `log_id` that is new whenever the node starts without a log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct RaftId(pub u64);
 
 impl RaftId {
-    pub fn new(node_id: NodeId, generation: u32) -> Self {
-        Self(u64::from(node_id.0) << 32 | u64::from(generation))
+    pub fn new(node_id: NodeId, log_id: u32) -> Self {
+        Self(u64::from(node_id.0) << 32 | u64::from(log_id))
     }
 
     pub fn node_id(self) -> NodeId {

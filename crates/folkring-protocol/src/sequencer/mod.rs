@@ -41,7 +41,7 @@ use self::reachability::LeaderReachability;
 use crate::admin::AdminCommand;
 use crate::batch::Control;
 use crate::hints::{Hint, HintMessage, HintRange};
-use crate::shard::inspection::LogExcerpt;
+use crate::shard::log_recovery::LogExcerpt;
 use crate::status::RoleStatus;
 use crate::stream::{FetchReply, FetchRequest, ReportExpander, SubscriberMessage};
 use crate::{Context, DiskCompletion, Message, NodeConfig, NodeId, RoleMachine};
@@ -274,7 +274,7 @@ impl RoleMachine for Sequencer {
                 }
                 self.log_recovery.get_or_insert_with(|| LogRecovery::new(context)).caller = (from, tag);
             }
-            Message::Inspected { attempt_id, reply } => {
+            Message::RecoveryReply { attempt_id, reply } => {
                 if let Some(recovery) = &mut self.log_recovery {
                     recovery.handle_reply(context, from, attempt_id, reply);
                 }

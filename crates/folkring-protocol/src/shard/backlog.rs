@@ -1,6 +1,6 @@
 //! The slices that a rebuild has received but not applied.
 //!
-//! They wait until a peer has applied them, and while the new generation writes its first checkpoint. A replica that
+//! They wait until a peer has applied them, and while the new file set writes its first checkpoint. A replica that
 //! requested them only afterwards could find them truncated, and start another copy, indefinitely.
 
 use std::collections::VecDeque;

@@ -23,7 +23,7 @@ use super::state::StateMetadata;
 use crate::background::BackgroundBudget;
 use crate::map::SlotSet;
 use crate::query::{Scan, ScanCursor};
-use crate::{Context, Instant, Message, NodeId, Role};
+use crate::{Context, Instant, NodeId, Role};
 
 /// Consecutive requests without a reply after which another source is sought.
 const MAX_ATTEMPT_COUNT: u32 = 5;
@@ -133,13 +133,13 @@ impl SourceSearch {
         context.request_poll(self.next_attempt_at);
         if let Some((source, remaining_count @ 1..)) = &mut self.preferred {
             *remaining_count -= 1;
-            return context.send_message(*source, Message::Shard(ShardMessage::BeginCopy));
+            return context.send_message(*source, ShardMessage::BeginCopy.into());
         }
         let position = find_own_rank(context).unwrap_or(0) + self.attempt_count - self.first_attempt_index;
         self.attempt_count += 1;
         let candidates = list_candidates(context);
         if let Some(index) = position.checked_rem(candidates.len()) {
-            context.send_message(candidates[index], Message::Shard(ShardMessage::BeginCopy));
+            context.send_message(candidates[index], ShardMessage::BeginCopy.into());
         }
     }
 }
@@ -192,7 +192,7 @@ impl SourceLink {
         context.request_poll(self.next_attempt_at);
         let request = Box::new(build_request());
         let tag = *self.tag.insert(xxhash_rust::xxh3::xxh3_64(&crate::codec::encode_value(&request)));
-        context.send_message(self.source, Message::Shard(ShardMessage::CopyRequest { tag, request }));
+        context.send_message(self.source, ShardMessage::CopyRequest { tag, request }.into());
         CopyStatus::Running
     }
 }

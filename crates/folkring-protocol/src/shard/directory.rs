@@ -1,7 +1,7 @@
-//! Generations of a replica's files.
+//! File sets of a replica's files.
 //!
-//! A rebuild writes a new generation beside the old one and activates it with one atomic write. Other
-//! generations are removed only when the active one is current, or when the rebuild needs their space.
+//! A rebuild writes a new file set beside the old one and activates it with one atomic write. Other
+//! file sets are removed only when the active one is current, or when the rebuild needs their space.
 
 use std::io;
 use std::sync::Arc;
@@ -9,27 +9,27 @@ use std::sync::Arc;
 use folkring_storage::{File, FileSystem, Result, read_atomic_file, write_atomic_file};
 
 use super::Shard;
-use super::replica::Generation;
+use super::replica::FileSetId;
 use crate::ClusterMap;
 use crate::codec::{decode_value, encode_value};
 
-const ACTIVE_GENERATION_NAME: &str = "active-generation";
+const ACTIVE_FILE_SET_NAME: &str = "active-generation";
 const MAP_NAME: &str = "cluster-map";
 
 /// The files whose names begin with `gNUMBER.`.
 #[derive(Debug)]
-struct GenerationFileSystem {
+struct FileSetFileSystem {
     root: Arc<dyn FileSystem>,
     prefix: String,
 }
 
-impl GenerationFileSystem {
+impl FileSetFileSystem {
     fn add_prefix(&self, name: &str) -> String {
         format!("{}{name}", self.prefix)
     }
 }
 
-impl FileSystem for GenerationFileSystem {
+impl FileSystem for FileSetFileSystem {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.root.create_file(&self.add_prefix(name))
     }
@@ -60,27 +60,27 @@ impl FileSystem for GenerationFileSystem {
     }
 }
 
-fn parse_generation(file_name: &str) -> Option<Generation> {
-    file_name.strip_prefix('g')?.split_once('.')?.0.parse().ok().map(Generation)
+fn parse_file_set(file_name: &str) -> Option<FileSetId> {
+    file_name.strip_prefix('g')?.split_once('.')?.0.parse().ok().map(FileSetId)
 }
 
-/// A replica's whole directory. Its methods do I/O, except `open_generation`.
+/// A replica's whole directory. Its methods do I/O, except `open_file_set`.
 #[derive(Clone, Debug)]
 pub struct Directory(pub Arc<dyn FileSystem>);
 
 impl Directory {
-    pub fn open_generation(&self, generation: Generation) -> Arc<dyn FileSystem> {
-        Arc::new(GenerationFileSystem { root: self.0.clone(), prefix: format!("g{}.", generation.0) })
+    pub fn open_file_set(&self, file_set: FileSetId) -> Arc<dyn FileSystem> {
+        Arc::new(FileSetFileSystem { root: self.0.clone(), prefix: format!("g{}.", file_set.0) })
     }
 
-    /// Generation 0 needs no activation. If a later activation is lost, the replica is merely behind.
-    pub fn read_active_generation(&self) -> Result<Generation> {
-        let contents = read_atomic_file(&self.0, ACTIVE_GENERATION_NAME)?;
-        Ok(Generation(contents.map_or(0, |contents| decode_value(&contents))))
+    /// File set 0 needs no activation. If a later activation is lost, the replica is merely behind.
+    pub fn read_active_file_set(&self) -> Result<FileSetId> {
+        let contents = read_atomic_file(&self.0, ACTIVE_FILE_SET_NAME)?;
+        Ok(FileSetId(contents.map_or(0, |contents| decode_value(&contents))))
     }
 
-    pub fn activate_generation(&self, generation: Generation) -> Result<()> {
-        write_atomic_file(&self.0, ACTIVE_GENERATION_NAME, &encode_value(&generation.0))
+    pub fn activate_file_set(&self, file_set: FileSetId) -> Result<()> {
+        write_atomic_file(&self.0, ACTIVE_FILE_SET_NAME, &encode_value(&file_set.0))
     }
 
     /// A corrupt file counts as absent, because the machine and the other replicas have the map too.
@@ -99,13 +99,13 @@ impl Directory {
         }
     }
 
-    pub fn find_last_generation(&self) -> Result<Generation> {
-        Ok(self.0.list_files()?.iter().filter_map(|name| parse_generation(name)).max().unwrap_or_default())
+    pub fn find_last_file_set(&self) -> Result<FileSetId> {
+        Ok(self.0.list_files()?.iter().filter_map(|name| parse_file_set(name)).max().unwrap_or_default())
     }
 
-    pub fn remove_generations(&self, should_remove: impl Fn(Generation) -> bool) -> Result<()> {
+    pub fn remove_file_sets(&self, should_remove: impl Fn(FileSetId) -> bool) -> Result<()> {
         for name in self.0.list_files()? {
-            if parse_generation(&name).is_some_and(&should_remove) {
+            if parse_file_set(&name).is_some_and(&should_remove) {
                 self.0.remove_file(&name)?;
             }
         }
@@ -114,13 +114,13 @@ impl Directory {
 }
 
 impl Shard {
-    /// Returns whether `file_name` belongs to a generation of the stopped replica in `file_system`. If that is the active
-    /// one, an empty generation replaces it, and its files stay until the replica has caught up.
-    pub(crate) fn abandon_generation(file_system: &Arc<dyn FileSystem>, file_name: &str) -> Result<bool> {
-        let Some(generation) = parse_generation(file_name) else { return Ok(false) };
+    /// Returns whether `file_name` belongs to a file set of the stopped replica in `file_system`. If that is the active
+    /// one, an empty file set replaces it, and its files stay until the replica has caught up.
+    pub(crate) fn abandon_file_set(file_system: &Arc<dyn FileSystem>, file_name: &str) -> Result<bool> {
+        let Some(file_set) = parse_file_set(file_name) else { return Ok(false) };
         let directory = Directory(file_system.clone());
-        if generation == directory.read_active_generation()? {
-            directory.activate_generation(Generation(directory.find_last_generation()?.0 + 1))?;
+        if file_set == directory.read_active_file_set()? {
+            directory.activate_file_set(FileSetId(directory.find_last_file_set()?.0 + 1))?;
         }
         Ok(true)
     }

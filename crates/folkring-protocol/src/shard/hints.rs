@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use folkring_storage::{FileSystem, Result, read_atomic_file, write_atomic_file};
 
-use super::replica::{Generation, JobOutcome, Replica};
+use super::replica::{FileSetId, JobOutcome, Replica};
 use crate::codec::{decode_value, encode_value};
 use crate::hints::{Hint, HintMessage, HintRange, merge_ranges};
 use crate::{Context, DiskLane, Message, NodeId, Pacer, Role};
@@ -109,7 +109,7 @@ impl HintStore {
     pub fn handle_message(
         &mut self,
         context: &mut Context,
-        generation: Generation,
+        file_set: FileSetId,
         from: NodeId,
         message: HintMessage,
     ) {
@@ -122,7 +122,7 @@ impl HintStore {
                     files.filter(|(_, ranges)| ranges.iter().all(is_released)).map(|(&number, _)| number),
                 );
                 if !numbers.is_empty() {
-                    self.start_job(context, generation, from, |files| files.remove_files(numbers));
+                    self.start_job(context, file_set, from, |files| files.remove_files(numbers));
                 }
             }
             HintMessage::Probe => {
@@ -140,7 +140,7 @@ impl HintStore {
         let Some((sequencer, hints)) = self.waiting_hints.take() else { return false };
         let logged_index = replica.log_writer.durable.resume_index;
         if hints.iter().filter_map(HintRange::from_hint).all(|range| range.last.index <= logged_index) {
-            self.start_job(context, replica.generation, sequencer, |files| files.store_hints(hints));
+            self.start_job(context, replica.file_set, sequencer, |files| files.store_hints(hints));
             return false;
         }
         replica.log_writer.append_position(&replica.state);
@@ -151,13 +151,13 @@ impl HintStore {
     fn start_job(
         &mut self,
         context: &mut Context,
-        generation: Generation,
+        file_set: FileSetId,
         sequencer: NodeId,
         job: impl FnOnce(&mut HintFiles) -> Result<()> + Send + 'static,
     ) {
         let Some(mut files) = self.files.take() else { return };
         // The feed waits for a hint, so it must not queue behind a compaction.
-        generation.run_job(context, DiskLane::Log, move || {
+        file_set.run_job(context, DiskLane::Log, move || {
             JobOutcome::HintsChanged(sequencer, job(&mut files).map(|()| files))
         });
     }

@@ -55,7 +55,7 @@ impl Shard {
         {
             return self.integrity.quarantine_replica(context, &self.replica, reason);
         }
-        self.history_jobs.scrubber.poll(context, self.replica.generation, &self.replica.state);
+        self.history_jobs.scrubber.poll(context, self.replica.file_set, &self.replica.state);
         if let Some(archiver) = &mut self.history_jobs.archiver
             && let Err(error) = archiver.poll(context, &mut self.replica)
         {

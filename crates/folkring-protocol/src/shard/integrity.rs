@@ -16,7 +16,7 @@ use folkring_storage::{FileSystem, Result, read_atomic_file, write_atomic_file};
 use super::ShardMessage;
 use super::replica::{JobOutcome, Replica};
 use crate::map::REPLICA_COUNT;
-use crate::{Context, DiskLane, Message, NodeId, Pacer, ShardId};
+use crate::{Context, DiskLane, NodeId, Pacer, ShardId};
 
 const QUARANTINE_NAME: &str = "quarantine";
 const MAX_COMPARISON_COUNT: usize = 16;
@@ -113,16 +113,13 @@ impl Integrity {
         let mut peers = list_peers(context, shard_id);
         peers.retain(|&peer| needs_reply || !self.has_failed_scrub || peer < context.node_id);
         for peer in peers {
-            context.send_message(peer, Message::Shard(ShardMessage::StateHash { index, hash, needs_reply }));
+            context.send_message(peer, ShardMessage::StateHash { index, hash, needs_reply }.into());
         }
     }
 
     pub fn reply_with_hash(&self, context: &mut Context, peer: NodeId, index: u64) {
         if let Some(hash) = self.comparisons.get(&index).and_then(|comparison| comparison.own_hash) {
-            context.send_message(
-                peer,
-                Message::Shard(ShardMessage::StateHash { index, hash, needs_reply: false }),
-            );
+            context.send_message(peer, ShardMessage::StateHash { index, hash, needs_reply: false }.into());
         }
     }
 

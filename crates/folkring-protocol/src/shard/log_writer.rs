@@ -7,7 +7,7 @@
 use folkring_storage::Log;
 
 use super::pacing::stagger_threshold;
-use super::replica::{Generation, JobOutcome};
+use super::replica::{FileSetId, JobOutcome};
 use super::state::ShardState;
 use crate::batch::{CommittedBatch, Control, Position};
 use crate::codec::append_value;
@@ -107,7 +107,7 @@ impl LogWriter {
     pub fn poll(
         &mut self,
         context: &mut Context,
-        generation: Generation,
+        file_set: FileSetId,
         state: &ShardState,
         is_written_behind: bool,
     ) {
@@ -128,7 +128,7 @@ impl LogWriter {
             self.syncing = Some(self.durable);
             let (log, batches) = (self.log.clone(), std::mem::take(&mut self.pending));
             self.pending_bytes = 0;
-            generation.run_job(context, DiskLane::Log, move || {
+            file_set.run_job(context, DiskLane::Log, move || {
                 let mut record = Vec::new();
                 for batch in batches {
                     record.clear();

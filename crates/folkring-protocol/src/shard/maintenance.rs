@@ -21,7 +21,7 @@ use super::history::recent::RecentHistory;
 use super::history::retention::RetentionPolicy;
 use super::history_task::{HistoryTask, PacedTask};
 use super::pacing::{MAX_STEP_MULTIPLE, StepPacer, stagger_threshold};
-use super::replica::{Generation, JobOutcome};
+use super::replica::{FileSetId, JobOutcome};
 use super::state::ShardState;
 use super::sweep::Sweep;
 use crate::{Context, DiskLane, Instant};
@@ -54,7 +54,7 @@ struct PendingCheckpoint {
 
 #[derive(Debug)]
 pub struct Maintenance {
-    generation: Generation,
+    file_set: FileSetId,
     pub file_system: Arc<dyn FileSystem>,
     log: Log,
     checkpoint: Option<PendingCheckpoint>,
@@ -69,7 +69,7 @@ pub struct Maintenance {
     checkpoint_bytes: u64,
     checkpoint_revision: Revision,
     unsaved_history: Option<RecentHistory>,
-    /// A rebuild is applying slices without logging them, so no restart can use this generation yet.
+    /// A rebuild is applying slices without logging them, so no restart can use this file set yet.
     pub has_no_log: bool,
     /// Makes the next checkpoint start at once and commit as soon as it is written.
     pub needs_immediate_checkpoint: bool,
@@ -95,7 +95,7 @@ fn exceeds_local_limit(state: &ShardState, local_history_limit: u64) -> bool {
 
 impl Maintenance {
     pub fn new(
-        generation: Generation,
+        file_set: FileSetId,
         file_system: Arc<dyn FileSystem>,
         log: Log,
         durable: &CheckpointSummary,
@@ -104,7 +104,7 @@ impl Maintenance {
             local_history_limit: None,
             needs_eviction: false,
             is_upgrading: durable.needs_history_upgrade,
-            generation,
+            file_set,
             file_system,
             log,
             checkpoint: None,
@@ -135,7 +135,7 @@ impl Maintenance {
     }
 
     fn run_job(&self, context: &mut Context, job: impl FnOnce() -> MaintenanceOutcome + Send + 'static) {
-        self.generation.run_job(context, DiskLane::Background, move || JobOutcome::Maintenance(job()));
+        self.file_set.run_job(context, DiskLane::Background, move || JobOutcome::Maintenance(job()));
     }
 
     /// Slows the work that can wait until the disk is less busy. A flush cannot, because it frees memory.
@@ -174,7 +174,7 @@ impl Maintenance {
         if is_tick && let Some(name) = self.disk_space.take_removable_name() {
             let file_system = self.file_system.clone();
             let job = move || JobOutcome::Finished(file_system.remove_file(&name).map_err(Into::into));
-            self.generation.run_job(context, DiskLane::Background, job);
+            self.file_set.run_job(context, DiskLane::Background, job);
         }
         if !context.is_due(self.retry_at) {
             return;
@@ -372,7 +372,7 @@ impl Maintenance {
         if self.checkpoint.is_none() {
             let file_system = self.file_system.clone();
             let job = move || JobOutcome::Finished(CheckpointFile::remove_uncommitted(&file_system));
-            self.generation.run_job(context, DiskLane::Background, job);
+            self.file_set.run_job(context, DiskLane::Background, job);
         }
         Ok(())
     }
@@ -418,7 +418,7 @@ impl Maintenance {
         if let Some(recent) = self.unsaved_history.take_if(|recent| recent.index <= synced_index) {
             let file_system = self.file_system.clone();
             let job = move || JobOutcome::Finished(recent.write_file(&file_system));
-            self.generation.run_job(context, DiskLane::Background, job);
+            self.file_set.run_job(context, DiskLane::Background, job);
         }
     }
 

@@ -3,7 +3,7 @@
 //! Replicas have no leader and exchange nothing on the clearing path. Each applies a committed slice at
 //! once, syncs it in the background, and tells its machine log how far its disk reaches.
 //! They talk to each other only to
-//! compare state hashes (`integrity`) and to copy state (`rebuild`, `import`).
+//! compare state hashes (`integrity`) and to copy state (`rebuild`, `slot_import`).
 
 mod apply;
 mod archive;
@@ -19,10 +19,9 @@ mod hints;
 mod history;
 mod history_jobs;
 mod history_task;
-mod import;
-pub mod inspection;
 mod integrity;
 mod loader;
+pub mod log_recovery;
 mod log_writer;
 mod maintenance;
 mod member_listing;
@@ -35,6 +34,7 @@ mod recovery;
 mod replica;
 pub mod restore;
 mod retention;
+mod slot_import;
 mod slots;
 mod state;
 mod sweep;
@@ -50,12 +50,12 @@ use self::directory::Directory;
 use self::expiry::ExpiryNotifier;
 use self::hints::HintStore;
 use self::history_jobs::HistoryJobs;
-use self::import::SlotImporter;
-use self::inspection::Inspection;
 use self::integrity::Integrity;
+use self::log_recovery::RecoveryParticipant;
 use self::reader::Reader;
 use self::rebuild::Rebuild;
-use self::replica::{Completion, Generation, JobOutcome, Replica};
+use self::replica::{Completion, FileSetId, JobOutcome, Replica};
+use self::slot_import::SlotImporter;
 use self::validator::Validator;
 use crate::batch::{CommittedBatch, Control};
 use crate::machine_log::PROMPT_DELIVERY_DURATION;
@@ -90,6 +90,18 @@ pub enum ShardMessage {
     Archive(archive::ArchiveMessage),
 }
 
+impl ShardMessage {
+    pub fn decode(bytes: &[u8]) -> Self {
+        crate::codec::decode_value(bytes)
+    }
+}
+
+impl From<ShardMessage> for Message {
+    fn from(message: ShardMessage) -> Self {
+        Self::Shard(crate::codec::encode_value(&message).into())
+    }
+}
+
 pub struct Shard {
     directory: Directory,
     replica: Replica,
@@ -101,7 +113,7 @@ pub struct Shard {
     importer: SlotImporter,
     copy_server: CopyServer,
     history_jobs: HistoryJobs,
-    inspection: Inspection,
+    log_recovery: RecoveryParticipant,
     hints: HintStore,
     /// The replica has applied the end of the log at least once since it was opened or rebuilt.
     has_caught_up: bool,
@@ -111,8 +123,8 @@ pub struct Shard {
     /// During a rebuild, `subscriber` continues from the position of the copy and fills `backlog`.
     rebuild: Option<Rebuild>,
     backlog: Backlog,
-    last_generation: Generation,
-    has_inactive_generations: bool,
+    last_file_set: FileSetId,
+    has_inactive_file_sets: bool,
     last_report: DurableReport,
     report_repeater: ReportRepeater,
     /// The highest `min_revision` of any validation.
@@ -130,9 +142,9 @@ impl Shard {
         let (replica, quarantine_reason) = recovery::recover_replica(context, &directory, shard_id)?;
         context.add_to_counter("shard_replayed_entries", replica.state.history.insert_count());
         directory.read_map()?.inspect(|map| context.update_map(map));
-        let last_generation = directory.find_last_generation()?;
+        let last_file_set = directory.find_last_file_set()?;
         let mut shard = Self {
-            inspection: Inspection::open(&config.file_system, replica.state.position())?,
+            log_recovery: RecoveryParticipant::open(&config.file_system, replica.state.position())?,
             hints: HintStore::open(&config.file_system)?,
             directory,
             replica,
@@ -149,8 +161,8 @@ impl Shard {
             peer_search: SourceSearch::default(),
             rebuild: None,
             backlog: Backlog::default(),
-            last_generation,
-            has_inactive_generations: last_generation > Generation(0),
+            last_file_set,
+            has_inactive_file_sets: last_file_set > FileSetId(0),
             last_report: DurableReport::default(),
             report_repeater: ReportRepeater::default(),
             required_revision: Default::default(),
@@ -193,18 +205,18 @@ impl Shard {
     fn follow_log(&mut self, context: &mut Context) -> Result<(), InvariantError> {
         let (mut batch_count, mut transaction_count) = (0, 0);
         self.apply_recovered_slices(context)?;
-        for batch in self.inspection.take_committed_suffix(context, self.replica.state.position()) {
+        for batch in self.log_recovery.take_committed_suffix(context, self.replica.state.position()) {
             self.apply_batch(context, batch)?;
             self.restart_subscription();
         }
-        while !self.replica.is_waiting_for_disk(&context.settings) && !self.inspection.is_paused(context) {
+        while !self.replica.is_waiting_for_disk(&context.settings) && !self.log_recovery.is_paused(context) {
             if batch_count + transaction_count > context.settings.shard_step_count / 2 {
                 context.request_poll(context.now);
                 break;
             }
             match self.backlog.take_event(&mut self.subscriber) {
                 Some(StreamEvent::Batch(batch))
-                    if self.inspection.is_abandoned(context, batch.position.index) =>
+                    if self.log_recovery.is_abandoned(context, batch.position.index) =>
                 {
                     self.subscriber.mark_behind();
                     self.restart_subscription();
@@ -228,12 +240,7 @@ impl Shard {
         let is_written_behind =
             upstream.is_some_and(|source| context.map().is_machine_log_of(source, context.node_id));
         let has_waiting_hints = self.hints.store_waiting_hints(context, &mut self.replica);
-        self.replica.log_writer.poll(
-            context,
-            self.replica.generation,
-            &self.replica.state,
-            is_written_behind,
-        );
+        self.replica.log_writer.poll(context, self.replica.file_set, &self.replica.state, is_written_behind);
         let revision = self.replica.state.revision();
         let is_awaited = !is_written_behind
             || has_waiting_hints
@@ -283,7 +290,7 @@ impl Shard {
             replica: context.node_id,
             incarnation: context
                 .incarnation
-                .wrapping_add(2 * self.replica.generation.0 + u64::from(is_quarantined)),
+                .wrapping_add(2 * self.replica.file_set.0 + u64::from(is_quarantined)),
             durable_index: valid.position.index,
             durable_revision: valid.position.revision,
             durable_hash: valid.position.hash,
@@ -313,11 +320,11 @@ impl Shard {
                 self.reader.reading_count -= 1;
                 self.reader.finish_read(context, sender, reply?);
             }
-            JobOutcome::Inspected(sequencer, reply) => {
-                self.inspection.finish_read();
+            JobOutcome::RecoveryReply(sequencer, reply) => {
+                self.log_recovery.finish_read();
                 context.send_message(sequencer, reply?);
             }
-            JobOutcome::RecoveredPageLoaded(page) => self.inspection.finish_page_load(page?),
+            JobOutcome::RecoveredPageLoaded(page) => self.log_recovery.finish_page_load(page?),
             JobOutcome::HintsChanged(sequencer, files) => self.hints.finish_job(context, sequencer, files?),
             JobOutcome::Finished(result) => result?,
             JobOutcome::CopyRead(reply) => {
@@ -333,7 +340,7 @@ impl Shard {
             JobOutcome::Maintenance(outcome) if is_active => {
                 self.replica.maintenance.handle_outcome(context, &mut self.replica.state, outcome)?;
             }
-            // The generation was replaced or discarded.
+            // The file set was replaced or discarded.
             _ => {}
         }
         Ok(())
@@ -358,23 +365,25 @@ impl RoleMachine for Shard {
             }
             Message::CancelQuery { tag } => self.history_jobs.archive_reads.cancel_query(from, tag),
 
-            Message::Inspect { attempt_id, request } => {
-                self.handle_inspection(context, from, attempt_id, request)
+            Message::Recover { attempt_id, request } => {
+                self.handle_recovery_request(context, from, attempt_id, request)
             }
-            Message::Suffix { attempt_id, suffix } => self.inspection.record_suffix(attempt_id, *suffix),
+            Message::Suffix { attempt_id, suffix } => self.log_recovery.record_suffix(attempt_id, *suffix),
             Message::Hint(message) => {
-                self.hints.handle_message(context, self.replica.generation, from, message)
+                self.hints.handle_message(context, self.replica.file_set, from, message)
             }
-            Message::Shard(message) => self.handle_shard_message(context, from, message),
+            Message::Shard(message) => {
+                self.handle_shard_message(context, from, ShardMessage::decode(&message))
+            }
             message => self.subscriber.handle_message(context, from, message),
         }
     }
 
     fn handle_disk_completion(&mut self, context: &mut Context, completion: DiskCompletion) {
-        let Completion { generation, outcome } =
+        let Completion { file_set, outcome } =
             *completion.downcast().expect("every job returns a Completion");
-        let is_active = generation == self.replica.generation;
-        let result = match self.rebuild.as_mut().filter(|rebuild| rebuild.generation == generation) {
+        let is_active = file_set == self.replica.file_set;
+        let result = match self.rebuild.as_mut().filter(|rebuild| rebuild.file_set == file_set) {
             Some(rebuild) => rebuild.handle_outcome(context, outcome),
             None => self.handle_outcome(context, is_active, outcome),
         };
@@ -423,11 +432,10 @@ impl RoleMachine for Shard {
         }
         if is_trusted && is_current {
             self.expiry_notifier.poll(context, &self.replica.state);
-            if std::mem::take(&mut self.has_inactive_generations) {
-                let (directory, active) = (self.directory.clone(), self.replica.generation);
-                let job = move || {
-                    JobOutcome::Finished(directory.remove_generations(|generation| generation != active))
-                };
+            if std::mem::take(&mut self.has_inactive_file_sets) {
+                let (directory, active) = (self.directory.clone(), self.replica.file_set);
+                let job =
+                    move || JobOutcome::Finished(directory.remove_file_sets(|file_set| file_set != active));
                 active.run_job(context, DiskLane::Background, job);
             }
         }

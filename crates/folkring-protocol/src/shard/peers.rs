@@ -1,15 +1,15 @@
 //! Messages from other replicas, and the decisions of when and from where to rebuild.
 
 use super::copy::CopySource;
-use super::import::SlotImporter;
 use super::integrity::list_peers;
 use super::rebuild::{Rebuild, RebuildStage};
 use super::replica::Replica;
+use super::slot_import::SlotImporter;
 use super::slots::SlotOwnership;
 use super::{Shard, ShardMessage};
 use crate::batch::LogGeneration;
 use crate::map::SlotSet;
-use crate::{Context, Message, NodeId};
+use crate::{Context, NodeId};
 
 impl Shard {
     pub(super) fn needs_rebuild(&self) -> bool {
@@ -39,7 +39,7 @@ impl Shard {
                     ledger: state.ledger.clone_hashes(),
                     term_starts: state.term_starts.clone(),
                 };
-                context.send_message(from, Message::Shard(ShardMessage::CopySource(Box::new(source))));
+                context.send_message(from, ShardMessage::CopySource(Box::new(source)).into());
             }
             ShardMessage::BeginCopy => {}
             ShardMessage::Archive(message) => {
@@ -70,13 +70,13 @@ impl Shard {
             }
             ShardMessage::CopySource(source) => {
                 if let Some(source) = self.accept_rebuild_source(context, from, *source) {
-                    self.last_generation.0 += 1;
-                    let (generation, shard_id) = (self.last_generation, state.shard_id);
+                    self.last_file_set.0 += 1;
+                    let (file_set, shard_id) = (self.last_file_set, state.shard_id);
                     let slice = (shard_id, source.metadata.slots.required.clone());
                     self.subscriber.restart_at(Some(source.metadata.position), Some(slice));
                     self.backlog = Default::default();
                     self.rebuild =
-                        Some(Rebuild::begin(context, &self.directory, generation, shard_id, (from, source)));
+                        Some(Rebuild::begin(context, &self.directory, file_set, shard_id, (from, source)));
                 }
             }
         }
@@ -134,7 +134,7 @@ impl Shard {
         };
         self.backlog.receive_slices(&mut self.subscriber);
         if let Some(replica) = &rebuild.replica
-            && self.backlog.list_indexes().any(|index| self.inspection.is_abandoned(context, index))
+            && self.backlog.list_indexes().any(|index| self.log_recovery.is_abandoned(context, index))
         {
             self.backlog.restart_subscription(&mut self.subscriber, &replica.state);
         }
@@ -144,24 +144,24 @@ impl Shard {
         {
             rebuild.stage = RebuildStage::Failed;
         }
-        if rebuild.reclaim_space(context, &self.directory, &mut self.replica, &mut self.last_generation) {
+        if rebuild.reclaim_space(context, &self.directory, &mut self.replica, &mut self.last_file_set) {
             (self.integrity, self.importer) = Default::default();
             self.history_jobs.restart_passes();
             (self.is_log_truncated, self.has_caught_up) = (true, false);
-            self.inspection.was_opened_empty = true;
+            self.log_recovery.was_opened_empty = true;
         }
         match rebuild.stage {
-            RebuildStage::Failed if !rebuild.is_activating_empty_generation() => {
+            RebuildStage::Failed if !rebuild.is_activating_empty_file_set() => {
                 rebuild.discard(context, &self.directory);
                 self.has_caught_up = false;
                 self.restart_subscription();
             }
             RebuildStage::Active => {
                 context.count_event("shard_rebuilds");
-                self.replica = *rebuild.replica.expect("an active generation exists");
+                self.replica = *rebuild.replica.expect("an active file set exists");
                 (self.integrity, self.importer) = (Default::default(), rebuild.importer);
                 self.history_jobs.restart_passes();
-                (self.is_log_truncated, self.has_inactive_generations) = (false, true);
+                (self.is_log_truncated, self.has_inactive_file_sets) = (false, true);
                 self.has_caught_up = false;
                 self.subscriber.mark_behind();
             }

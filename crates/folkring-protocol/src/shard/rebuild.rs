@@ -1,9 +1,9 @@
 //! Replaces a replica's whole state with a copy of its peers', when the log that it needs is gone or its
-//! state is wrong. The copy goes to a new generation, so a crash at any step leaves the old one intact.
-//! Only a disk that runs low gives up the old generation earlier, and the replica is then like one with an empty disk.
+//! state is wrong. The copy goes to a new file set, so a crash at any step leaves the old one intact.
+//! Only a disk that runs low gives up the old file set earlier, and the replica is then like one with an empty disk.
 //!
-//! The new generation starts at a peer's position without any slot. It follows the log in memory while it
-//! [imports](super::import) the slots, so the duration of a rebuild is not limited by what its peers or the sequencers
+//! The new file set starts at a peer's position without any slot. It follows the log in memory while it
+//! [imports](super::slot_import) the slots, so the duration of a rebuild is not limited by what its peers or the sequencers
 //! retain. It applies only what a peer has applied, because a recovery of a lost log does not know its position.
 
 use folkring_book::store::{InvariantError, OfferStore};
@@ -13,10 +13,10 @@ use super::backlog::Backlog;
 use super::checkpoint::CheckpointSummary;
 use super::copy::CopySource;
 use super::directory::Directory;
-use super::import::SlotImporter;
 use super::log_writer::LogWriter;
-use super::recovery::{open_generation, open_replica};
-use super::replica::{Generation, JobOutcome, Replica};
+use super::recovery::{open_file_set, open_replica};
+use super::replica::{FileSetId, JobOutcome, Replica};
+use super::slot_import::SlotImporter;
 use crate::map::SlotSet;
 use crate::stream::Subscriber;
 use crate::{Context, DiskLane, Instant, NodeId, ShardId};
@@ -33,11 +33,11 @@ pub enum RebuildStage {
     Failed,
 }
 
-/// The early removal of the other generations.
+/// The early removal of the other file sets.
 #[derive(Debug)]
 enum Reclamation {
     NotNeeded,
-    /// A job activates an empty generation. The rebuild must not end before the replica has switched to it.
+    /// A job activates an empty file set. The rebuild must not end before the replica has switched to it.
     Activating,
     Activated(Box<Replica>),
     Done,
@@ -45,17 +45,17 @@ enum Reclamation {
 
 #[derive(Debug)]
 pub struct Rebuild {
-    pub generation: Generation,
+    pub file_set: FileSetId,
     pub stage: RebuildStage,
     pub importer: SlotImporter,
-    /// `None` until the generation's files exist.
+    /// `None` until the file set's files exist.
     pub replica: Option<Box<Replica>>,
     reclamation: Reclamation,
-    /// The first peer held these, and the new generation inherits its `installed_map_version`.
+    /// The first peer held these, and the new file set inherits its `installed_map_version`.
     initial_slots: SlotSet,
     /// The highest log index that a peer has applied.
     source_index: u64,
-    /// When a peer last replied, and when the new generation last had the log that it needed.
+    /// When a peer last replied, and when the new file set last had the log that it needed.
     replied_at: Instant,
     followed_at: Instant,
 }
@@ -64,7 +64,7 @@ impl Rebuild {
     pub fn begin(
         context: &mut Context,
         directory: &Directory,
-        generation: Generation,
+        file_set: FileSetId,
         shard_id: ShardId,
         (peer, source): (NodeId, CopySource),
     ) -> Self {
@@ -79,16 +79,16 @@ impl Rebuild {
             term_starts,
             ..CheckpointSummary::default()
         };
-        let (settings, file_system) = (context.settings.clone(), directory.open_generation(generation));
-        generation.run_job(context, DiskLane::Background, move || {
+        let (settings, file_system) = (context.settings.clone(), directory.open_file_set(file_set));
+        file_set.run_job(context, DiskLane::Background, move || {
             let replica =
-                open_replica(&settings, shard_id, generation, file_system, summary, OfferStore::default());
+                open_replica(&settings, shard_id, file_set, file_system, summary, OfferStore::default());
             JobOutcome::Created(replica.map(Box::new))
         });
         let mut importer = SlotImporter::default();
         importer.search.prefer_source(peer);
         Self {
-            generation,
+            file_set,
             stage: RebuildStage::Copying,
             importer,
             replica: None,
@@ -104,7 +104,7 @@ impl Rebuild {
         (self.source_index, self.replied_at) = (self.source_index.max(applied_index), context.now);
     }
 
-    /// Without the log, a new rebuild starts at a peer's position. Without a peer, an old generation that `can_resume`
+    /// Without the log, a new rebuild starts at a peer's position. Without a peer, an old file set that `can_resume`
     /// may find its log again.
     pub fn is_stalled(&self, context: &Context, can_resume: bool) -> bool {
         let start = if can_resume { self.followed_at.min(self.replied_at) } else { self.followed_at };
@@ -129,7 +129,7 @@ impl Rebuild {
                 self.stage = RebuildStage::Active;
             }
             (JobOutcome::Finished(result), _) => result?,
-            _ => unreachable!("an inactive generation has no log writes and no readers"),
+            _ => unreachable!("an inactive file set has no log writes and no readers"),
         }
         Ok(())
     }
@@ -152,9 +152,9 @@ impl Rebuild {
         match self.stage {
             RebuildStage::Checkpointing if !replica.maintenance.needs_immediate_checkpoint => {
                 self.stage = RebuildStage::Activating;
-                let (directory, generation) = (directory.clone(), self.generation);
-                let job = move || JobOutcome::Activated(directory.activate_generation(generation));
-                generation.run_job(context, DiskLane::Background, job);
+                let (directory, file_set) = (directory.clone(), self.file_set);
+                let job = move || JobOutcome::Activated(directory.activate_file_set(file_set));
+                file_set.run_job(context, DiskLane::Background, job);
             }
             RebuildStage::Failed => return,
             _ => {}
@@ -206,43 +206,41 @@ impl Rebuild {
         Ok(())
     }
 
-    pub fn is_activating_empty_generation(&self) -> bool {
+    pub fn is_activating_empty_file_set(&self) -> bool {
         matches!(self.reclamation, Reclamation::Activating)
     }
 
-    /// Once the disk is low on space, replaces `active` with an empty generation, and removes all others but the new one.
+    /// Once the disk is low on space, replaces `active` with an empty file set, and removes all others but the new one.
     /// Returns `true` from the call that replaces it.
     pub fn reclaim_space(
         &mut self,
         context: &mut Context,
         directory: &Directory,
         active: &mut Replica,
-        last_generation: &mut Generation,
+        last_file_set: &mut FileSetId,
     ) -> bool {
         let is_needed = matches!(self.stage, RebuildStage::Copying | RebuildStage::Checkpointing)
             && self.replica.as_ref().is_some_and(|replica| replica.maintenance.disk_space.is_low);
         match std::mem::replace(&mut self.reclamation, Reclamation::Done) {
             Reclamation::NotNeeded if is_needed => {
-                context.count_event("shard_generations_reclaimed");
-                last_generation.0 += 1;
+                context.count_event("shard_file_sets_reclaimed");
+                last_file_set.0 += 1;
                 let (settings, epoch) = (context.settings.clone(), context.map().epoch);
-                let (directory, shard_id, empty) =
-                    (directory.clone(), active.state.shard_id, *last_generation);
-                self.generation.run_job(context, DiskLane::Background, move || {
+                let (directory, shard_id, empty) = (directory.clone(), active.state.shard_id, *last_file_set);
+                self.file_set.run_job(context, DiskLane::Background, move || {
                     let opened = directory
-                        .activate_generation(empty)
-                        .and_then(|()| open_generation(&settings, epoch, &directory, shard_id, empty));
+                        .activate_file_set(empty)
+                        .and_then(|()| open_file_set(&settings, epoch, &directory, shard_id, empty));
                     JobOutcome::Created(opened.map(|(replica, _)| Box::new(replica)))
                 });
                 self.reclamation = Reclamation::Activating;
             }
             Reclamation::Activated(empty) => {
                 *active = *empty;
-                let (directory, kept) = (directory.clone(), [active.generation, self.generation]);
-                let job = move || {
-                    JobOutcome::Finished(directory.remove_generations(|other| !kept.contains(&other)))
-                };
-                self.generation.run_job(context, DiskLane::Background, job);
+                let (directory, kept) = (directory.clone(), [active.file_set, self.file_set]);
+                let job =
+                    move || JobOutcome::Finished(directory.remove_file_sets(|other| !kept.contains(&other)));
+                self.file_set.run_job(context, DiskLane::Background, job);
                 return true;
             }
             reclamation => self.reclamation = reclamation,
@@ -250,10 +248,10 @@ impl Rebuild {
         false
     }
 
-    /// The removal follows the generation's last job on the background lane.
+    /// The removal follows the file set's last job on the background lane.
     pub fn discard(self, context: &mut Context, directory: &Directory) {
-        let (directory, generation) = (directory.clone(), self.generation);
-        let job = move || JobOutcome::Finished(directory.remove_generations(|other| other == generation));
-        generation.run_job(context, DiskLane::Background, job);
+        let (directory, file_set) = (directory.clone(), self.file_set);
+        let job = move || JobOutcome::Finished(directory.remove_file_sets(|other| other == file_set));
+        file_set.run_job(context, DiskLane::Background, job);
     }
 }

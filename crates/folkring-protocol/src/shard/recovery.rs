@@ -16,7 +16,7 @@ use super::history::upgrade::convert_runs;
 use super::integrity::read_quarantine_reason;
 use super::log_writer::LogWriter;
 use super::maintenance::Maintenance;
-use super::replica::{Generation, Replica};
+use super::replica::{FileSetId, Replica};
 use super::retention::Retention;
 use super::state::{ShardState, StateMetadata};
 use crate::batch::{CommittedBatch, Position};
@@ -24,7 +24,7 @@ use crate::{Context, Settings, ShardId};
 
 const LOG_NAME: &str = "slices";
 
-/// Returns the active generation and, if it is quarantined, the reason. A corrupt generation is left on
+/// Returns the active file set and, if it is quarantined, the reason. A corrupt file set is left on
 /// disk and replaced by an empty one, which catches up like a new replica.
 pub fn recover_replica(
     context: &mut Context,
@@ -32,28 +32,28 @@ pub fn recover_replica(
     shard_id: ShardId,
 ) -> Result<(Replica, Option<String>)> {
     let (settings, epoch) = (context.settings.clone(), context.map().epoch);
-    let open_generation = |generation| open_generation(&settings, epoch, directory, shard_id, generation);
-    match directory.read_active_generation().and_then(open_generation) {
+    let open_file_set = |file_set| open_file_set(&settings, epoch, directory, shard_id, file_set);
+    match directory.read_active_file_set().and_then(open_file_set) {
         Err(error) if error.is_corruption() => {
             tracing::warn!(%error, "the shard's files are corrupt; catching up from an empty state");
             context.count_event("shard_corrupt_at_start");
-            let generation = Generation(directory.find_last_generation()?.0 + 1);
-            directory.activate_generation(generation)?;
-            open_generation(generation)
+            let file_set = FileSetId(directory.find_last_file_set()?.0 + 1);
+            directory.activate_file_set(file_set)?;
+            open_file_set(file_set)
         }
         result => result,
     }
 }
 
-/// Also returns the reason for its quarantine. A generation without files is an empty replica.
-pub fn open_generation(
+/// Also returns the reason for its quarantine. A file set without files is an empty replica.
+pub fn open_file_set(
     settings: &Settings,
     epoch: u32,
     directory: &Directory,
     shard_id: ShardId,
-    generation: Generation,
+    file_set: FileSetId,
 ) -> Result<(Replica, Option<String>)> {
-    let file_system = directory.open_generation(generation);
+    let file_system = directory.open_file_set(file_set);
     let (summary, offers) = read_checkpoint(&file_system)?.unwrap_or_else(|| {
         let metadata = StateMetadata { position: Position::from_epoch(epoch), ..StateMetadata::default() };
         let oldest_revision = metadata.position.revision;
@@ -63,7 +63,7 @@ pub fn open_generation(
         )
     });
     let quarantine_reason = read_quarantine_reason(&file_system)?;
-    Ok((open_replica(settings, shard_id, generation, file_system, summary, offers)?, quarantine_reason))
+    Ok((open_replica(settings, shard_id, file_set, file_system, summary, offers)?, quarantine_reason))
 }
 
 pub fn open_history(
@@ -105,7 +105,7 @@ fn read_batch_after(
 pub fn open_replica(
     settings: &Settings,
     shard_id: ShardId,
-    generation: Generation,
+    file_set: FileSetId,
     file_system: Arc<dyn FileSystem>,
     mut summary: CheckpointSummary,
     mut offers: OfferStore,
@@ -133,7 +133,7 @@ pub fn open_replica(
         saved_hashes = (index > start.index).then_some((index, hashes));
     }
     let history = open_history(settings, &file_system, &summary)?;
-    let maintenance = Maintenance::new(generation, file_system, log.clone(), &summary);
+    let maintenance = Maintenance::new(file_set, file_system, log.clone(), &summary);
     offers.expire_before(summary.oldest_revision);
     let mut state = ShardState::new(shard_id, summary.metadata, offers, history, summary.ledger);
     state.copied_revisions = summary.copied_revisions;
@@ -167,7 +167,7 @@ pub fn open_replica(
         state.ledger.hashes = hashes;
     }
     let log_writer = LogWriter::new(log, state.position());
-    Ok(Replica { generation, state, retention, log_writer, maintenance })
+    Ok(Replica { file_set, state, retention, log_writer, maintenance })
 }
 
 /// Flushes on the calling thread.

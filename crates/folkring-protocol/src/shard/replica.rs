@@ -1,4 +1,4 @@
-//! One generation of a replica: its state, its files and the disk jobs that maintain them.
+//! One file set of a replica: its state, its files and the disk jobs that maintain them.
 
 use folkring_storage::Result;
 
@@ -16,11 +16,11 @@ use crate::{Context, DiskLane, Message, NodeId, Settings};
 const MAX_MEMTABLE_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Generation(pub u64);
+pub struct FileSetId(pub u64);
 
 /// The result of every disk job of the shard role.
 pub struct Completion {
-    pub generation: Generation,
+    pub file_set: FileSetId,
     pub outcome: JobOutcome,
 }
 
@@ -28,34 +28,34 @@ pub enum JobOutcome {
     Synced(Result<()>),
     History(HistoryOutcome),
     QueryRead(NodeId, Result<Message>),
-    Inspected(NodeId, Result<Message>),
-    RecoveredPageLoaded(Result<super::inspection::LoadedPage>),
+    RecoveryReply(NodeId, Result<Message>),
+    RecoveredPageLoaded(Result<super::log_recovery::LoadedPage>),
     HintsChanged(NodeId, Result<Box<HintFiles>>),
     Maintenance(MaintenanceOutcome),
     CopyRead(Result<CopyReply>),
     RunWritten(Box<RunWrite>, Result<()>),
-    /// A rebuild's generation was created.
+    /// A rebuild's file set was created.
     Created(Result<Box<Replica>>),
-    /// A rebuild's generation was activated.
+    /// A rebuild's file set was activated.
     Activated(Result<()>),
     /// A job on which nothing waits.
     Finished(Result<()>),
 }
 
-impl Generation {
+impl FileSetId {
     pub fn run_job(
         self,
         context: &mut Context,
         lane: DiskLane,
         job: impl FnOnce() -> JobOutcome + Send + 'static,
     ) {
-        context.run_disk_job(lane, move || Completion { generation: self, outcome: job() });
+        context.run_disk_job(lane, move || Completion { file_set: self, outcome: job() });
     }
 }
 
 #[derive(Debug)]
 pub struct Replica {
-    pub generation: Generation,
+    pub file_set: FileSetId,
     pub state: ShardState,
     pub retention: Retention,
     pub log_writer: LogWriter,
@@ -69,7 +69,7 @@ impl Replica {
         lane: DiskLane,
         job: impl FnOnce() -> JobOutcome + Send + 'static,
     ) {
-        self.generation.run_job(context, lane, job);
+        self.file_set.run_job(context, lane, job);
     }
 
     /// Whether memory holds as much unwritten data as it may.

@@ -16,7 +16,7 @@ use super::export::{SlotRecord, decode_chunk, is_permanent_result};
 use super::history::keys::Table;
 use super::history::pass::recompute_hashes;
 use super::recovery::{flush_history, open_history};
-use super::replica::Generation;
+use super::replica::FileSetId;
 use super::state::ShardState;
 use crate::batch::{CommittedBatch, Control, Position, TransactionReader, TransactionWriter};
 use crate::map::SlotSet;
@@ -114,7 +114,7 @@ impl ClusterRestore {
         assert!(map.epoch > 0 && directories.len() == map.shards.len());
         let mut shards = Vec::new();
         for (shard_id, directory) in (0..).map(ShardId).zip(directories) {
-            let file_system = Directory(directory).open_generation(Generation(0));
+            let file_system = Directory(directory).open_file_set(FileSetId(0));
             let mut summary = CheckpointSummary::default();
             summary.metadata.position = Position::from_epoch(map.epoch);
             summary.metadata.slots.assign_restored_slots(&map, shard_id);

@@ -199,15 +199,13 @@ impl Publisher {
                 let [role, own_role] = [from, context.node_id]
                     .map(|node_id| context.map().nodes.get(&node_id).map(|spec| spec.role));
                 let own_projection = own_role.map_or(Projection::Whole, Projection::from_role);
-                let projection =
-                    role.filter(|role| matches!(role, Role::Relay(_))).map(Projection::from_role);
+                let projection = role.filter(|role| role.forwards_log()).map(Projection::from_role);
                 let subscription = Subscription {
                     subscription_id,
                     slots,
                     projection: projection.filter(|&projection| projection < own_projection),
                     sent_index: after_index,
-                    sent_tail: matches!(role, Some(Role::MACHINE_LOG | Role::STORAGE_RELAY))
-                        .then_some((0, 0)),
+                    sent_tail: matches!(role, Some(Role::MachineLog | Role::STORAGE_RELAY)).then_some((0, 0)),
                     sent_stable_revision: self.stable_revision,
                     acknowledged_index: after_index.unwrap_or(0),
                     last_heard: context.now,
@@ -472,7 +470,7 @@ mod tests {
     #[test]
     fn sliced_tail_is_sent_only_to_subscribers_whose_slots_it_contains() {
         let context = &mut build_context(Role::Gateway, Settings::default());
-        let machine_log = context.map().list_nodes(Role::MACHINE_LOG).next().unwrap();
+        let machine_log = context.map().list_nodes(Role::MachineLog).next().unwrap();
         let build_slots = |count| Some((0..count).map(folkring_book::Slot).collect());
         for (slot_count, expected_tail) in [(2, (0, 1)), (3, (0, 0))] {
             let mut publisher = Publisher::default();

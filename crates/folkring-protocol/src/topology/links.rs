@@ -123,7 +123,7 @@ fn link_level(map: &mut ClusterMap, children: Vec<NodeId>, parents: &mut Vec<Nod
     let mut lists = ParentLists::new(map, &children, parents, |child| get_preferred_relay(map, child));
     (1..REPLICA_COUNT).for_each(|_| lists.add_distant_alternates(map, parents));
     let mut relays = children;
-    relays.retain(|id| matches!(map.nodes[id].role, Role::Relay(_)) && !map.joining_nodes.contains_key(id));
+    relays.retain(|id| map.nodes[id].role.forwards_log() && !map.joining_nodes.contains_key(id));
     for (child, child_parents) in lists.0 {
         let mut log_sources: Vec<_> = child_parents.into_iter().map(LogSource::Relay).collect();
         if log_sources.len() < 2 {

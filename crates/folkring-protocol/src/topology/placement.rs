@@ -168,7 +168,7 @@ impl<'a> Placement<'a> {
             let select_in_zone = |zone_index| {
                 let hosts = self.hosts.iter().filter(|&(host, roles)| {
                     self.get_zone_index(*host) == zone_index
-                        && !roles.contains(&Role::MACHINE_LOG)
+                        && !roles.contains(&Role::MachineLog)
                         && is_eligible(*host)
                 });
                 hosts.min_by_key(|&(&host, roles)| rank_host(host, roles)).map(|(&host, _)| host)
@@ -177,7 +177,7 @@ impl<'a> Placement<'a> {
         };
         self.map.extension.layout.storage_group_count += 1;
         for host in hosts {
-            self.add_node(host, Role::MACHINE_LOG);
+            self.add_node(host, Role::MachineLog);
         }
         for _ in 0..shard_count {
             let role = Role::Shard(ShardId(self.map.shards.len() as u16));

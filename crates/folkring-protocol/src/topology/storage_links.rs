@@ -13,7 +13,7 @@ const MAX_LEADER_FED_MACHINE_COUNT: usize = REPLICA_COUNT;
 
 /// `storage_levels` has the storage relays that serve, by level from the top.
 pub(super) fn assign_storage_links(map: &mut ClusterMap, storage_levels: &[Vec<NodeId>]) {
-    let relays = list_serving_nodes(map, Role::MACHINE_LOG);
+    let relays = list_serving_nodes(map, Role::MachineLog);
     let relay_lists = select_storage_relays(map, storage_levels);
     let uses_followers = list_serving_nodes(map, Role::Sequencer).len() > SPARE_RANK + 1
         && relays.len() > MAX_LEADER_FED_MACHINE_COUNT;
@@ -30,12 +30,12 @@ pub(super) fn assign_storage_links(map: &mut ClusterMap, storage_levels: &[Vec<N
                 let last_resort = (parents.len() < 2).then_some(LogSource::Leader);
                 parents.into_iter().take(REPLICA_COUNT).map(LogSource::Relay).chain(last_resort).collect()
             }
-            Role::MACHINE_LOG if uses_followers => {
+            Role::MachineLog if uses_followers => {
                 let zone_index = usize::from(map.get_zone(node_id).expect("node_id is in the map"));
                 vec![LogSource::Follower(zone_index), LogSource::Follower(SPARE_RANK), LogSource::Leader]
             }
             // A relay that cannot reach the leader can still follow a peer.
-            Role::MACHINE_LOG => {
+            Role::MachineLog => {
                 let peers = relays.iter().copied().filter(|&peer| peer != node_id).take(REPLICA_COUNT - 1);
                 [LogSource::Leader].into_iter().chain(peers.map(LogSource::Relay)).collect()
             }
@@ -43,7 +43,7 @@ pub(super) fn assign_storage_links(map: &mut ClusterMap, storage_levels: &[Vec<N
         };
         let spec = get_spec(map, node_id);
         spec.log_sources = log_sources;
-        spec.validation_relay = spec.log_sources[0].as_relay().filter(|_| role != Role::MACHINE_LOG);
+        spec.validation_relay = spec.log_sources[0].as_relay().filter(|_| role != Role::MachineLog);
     }
     for (machine_log, parents) in relay_lists.0 {
         get_spec(map, machine_log).log_sources.splice(..0, parents.into_iter().map(LogSource::Relay));
@@ -54,7 +54,7 @@ pub(super) fn assign_storage_links(map: &mut ClusterMap, storage_levels: &[Vec<N
 fn select_storage_relays(map: &ClusterMap, storage_levels: &[Vec<NodeId>]) -> ParentLists {
     let [top_level, bottom_level] =
         [storage_levels.first(), storage_levels.last()].map(|level| level.map_or(&[][..], Vec::as_slice));
-    let machine_logs = Vec::from_iter(map.list_nodes(Role::MACHINE_LOG));
+    let machine_logs = Vec::from_iter(map.list_nodes(Role::MachineLog));
     let get_previous = |machine_log| map.nodes[&machine_log].log_sources.first()?.as_relay();
     let mut lists = ParentLists::new(map, &machine_logs, bottom_level, get_previous);
     lists.add_near_alternates(map, top_level);
@@ -67,7 +67,7 @@ fn select_storage_relays(map: &ClusterMap, storage_levels: &[Vec<NodeId>]) -> Pa
 pub fn collect_relayed_slots(map: &ClusterMap, relay: NodeId) -> Option<SlotSet> {
     let spec = map.nodes.get(&relay)?;
     let source = match (spec.role, spec.log_sources.first()) {
-        (Role::MACHINE_LOG, preferred) if preferred != Some(&LogSource::Leader) => relay,
+        (Role::MachineLog, preferred) if preferred != Some(&LogSource::Leader) => relay,
         // A successor must already hold the slices that the children of its predecessor will request.
         (Role::STORAGE_RELAY, Some(LogSource::Relay(_))) => {
             map.joining_nodes.get(&relay).map_or(Some(relay), |&predecessor| predecessor)?
@@ -80,7 +80,7 @@ pub fn collect_relayed_slots(map: &ClusterMap, relay: NodeId) -> Option<SlotSet>
     for (&child_id, child) in children {
         let child_slots = match (spec.role, child.role) {
             (_, Role::Shard(shard_id)) => map.collect_stored_slots(shard_id),
-            (Role::STORAGE_RELAY, Role::MACHINE_LOG) => collect_relayed_slots(map, child_id)?,
+            (Role::STORAGE_RELAY, Role::MachineLog) => collect_relayed_slots(map, child_id)?,
             _ => return None,
         };
         child_slots.iter().for_each(|slot| slots.insert(slot));

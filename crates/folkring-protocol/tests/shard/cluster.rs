@@ -63,7 +63,7 @@ impl Cluster {
     pub fn new(seed: u64, map: ClusterMap, settings: Settings) -> Self {
         let (map, settings) = (Arc::new(map), Arc::new(settings));
         let replicas = map.shards.iter().flat_map(|shard| shard.replicas);
-        let relays = map.nodes.iter().filter(|(_, spec)| matches!(spec.role, Role::Relay(_)));
+        let relays = map.nodes.iter().filter(|(_, spec)| spec.role.forwards_log());
         let create_context = |node_id| Context::new(node_id, 0, map.clone(), settings.clone());
         Self {
             generator: Generator::new(seed),

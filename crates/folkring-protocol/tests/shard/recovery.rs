@@ -260,7 +260,7 @@ fn rebuilds_after_reading_corrupt_history() {
 fn send_other_hash(cluster: &mut Cluster, peer: NodeId, replica: NodeId) {
     let (index, hash) = (cluster.generator.position.index, 1);
     let message = folkring_protocol::shard::ShardMessage::StateHash { index, hash, needs_reply: false };
-    cluster.processes.get_mut(&replica).unwrap().node.handle_message(peer, Message::Shard(message));
+    cluster.processes.get_mut(&replica).unwrap().node.handle_message(peer, message.into());
     cluster.run_for(100);
 }
 

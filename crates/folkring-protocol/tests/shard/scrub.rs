@@ -2,7 +2,7 @@
 
 use folkring_protocol::batch::Control;
 use folkring_protocol::shard::Shard;
-use folkring_protocol::shard::inspection::{InspectionReply, InspectionRequest};
+use folkring_protocol::shard::log_recovery::{RecoveryReply, RecoveryRequest};
 use folkring_protocol::{Action, Message, NodeId, Settings};
 use folkring_storage::FileSystem;
 
@@ -179,15 +179,15 @@ fn replica_that_removed_its_files_for_a_rebuild_reports_lost_data_to_a_log_recov
     cluster.start_replica(replica);
     cluster.wait_until(|cluster| cluster.processes[&replica].node.get_status().role.revision.0 == 0);
     let node = &mut cluster.processes.get_mut(&replica).unwrap().node;
-    let request = InspectionRequest::Pause { generation: Default::default() };
-    let pause = Message::Inspect { attempt_id: 1, request };
-    let read = Message::Inspect { attempt_id: 1, request: InspectionRequest::ReadState { map_version: 1 } };
+    let request = RecoveryRequest::Pause { generation: Default::default() };
+    let pause = Message::Recover { attempt_id: 1, request };
+    let read = Message::Recover { attempt_id: 1, request: RecoveryRequest::ReadState { map_version: 1 } };
     for message in [pause, Message::Suffix { attempt_id: 1, suffix: Default::default() }, read] {
         node.handle_message(NodeId(1), message);
     }
     let has_lost_data = node.context.drain_actions().find_map(|action| match action {
         Action::Send {
-            message: Message::Inspected { reply: InspectionReply::State { state, .. }, .. },
+            message: Message::RecoveryReply { reply: RecoveryReply::State { state, .. }, .. },
             ..
         } => Some(state.has_lost_data),
         _ => None,

@@ -44,7 +44,7 @@ impl Cluster {
         // A projection lacks the slots and receipts that the checks need.
         let relays_projection = |node_id| {
             self.hosts.get(&node_id).is_some_and(|host| {
-                matches!(host.role, Role::Relay(_)) && Projection::from_role(host.role) != Projection::Whole
+                host.role.forwards_log() && Projection::from_role(host.role) != Projection::Whole
             })
         };
         if relays_projection(envelope.from) || relays_projection(envelope.to) {
@@ -56,10 +56,10 @@ impl Cluster {
         for report in expander.list_reports(&self.map, envelope.from, &envelope.message) {
             self.observe_report(envelope.from, &report);
         }
-        if let Message::Inspect { request, .. } = &envelope.message
+        if let Message::Recover { request, .. } = &envelope.message
             && let Some(Role::Shard(shard_id)) = self.hosts.get(&envelope.to).map(|host| host.role)
         {
-            self.log.observe_inspection(shard_id, request);
+            self.log.observe_recovery_request(shard_id, request);
         }
         if envelope.to == PROBE_NODE_ID {
             return self.probe_replies.push(envelope.message);

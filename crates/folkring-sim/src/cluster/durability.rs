@@ -14,7 +14,7 @@ impl Cluster {
         if sender == report.replica {
             host.reported_revision = host.reported_revision.max(report.durable_revision);
             host.disk_end = report.map_version.map(|map_version| (report.get_position(), map_version));
-        } else if (role, machine_id) == (Role::MACHINE_LOG, host.machine_id)
+        } else if (role, machine_id) == (Role::MachineLog, host.machine_id)
             && report.durable_revision > host.reported_revision
         {
             // Otherwise it passes on the replica's own report, which can include empty slices that nobody stores.

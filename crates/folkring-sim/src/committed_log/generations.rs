@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use folkring_book::Revision;
 use folkring_protocol::batch::{CommittedBatch, Control, LogGeneration};
-use folkring_protocol::shard::inspection::InspectionRequest;
+use folkring_protocol::shard::log_recovery::RecoveryRequest;
 use folkring_protocol::{ClusterMap, ShardId};
 
 use super::{CommittedLog, LoggedTransaction};
@@ -53,9 +53,9 @@ impl Generations {
 }
 
 impl CommittedLog {
-    pub(crate) fn observe_inspection(&mut self, shard_id: ShardId, request: &InspectionRequest) {
+    pub(crate) fn observe_recovery_request(&mut self, shard_id: ShardId, request: &RecoveryRequest) {
         match request {
-            &InspectionRequest::ResumeIn { generation, last_index } => {
+            &RecoveryRequest::ResumeIn { generation, last_index } => {
                 self.generations
                     .later
                     .entry(generation)
@@ -63,7 +63,7 @@ impl CommittedLog {
                     .shard_indexes
                     .insert(shard_id, last_index);
             }
-            InspectionRequest::StorePage { generation, slices, .. } => {
+            RecoveryRequest::StorePage { generation, slices, .. } => {
                 let transactions = slices.iter().flat_map(CommittedBatch::decode_transactions);
                 let later = self.generations.later.entry(*generation).or_default();
                 later.completed_revisions.extend(transactions.map(|logged| logged.revision));

@@ -75,7 +75,7 @@ fn rebuild_that_outlasts_the_log_retention_needs_one_copy() {
         let page_count = (0..100).position(|_| {
             fixture.intercept_messages(MessageFate::Hold, move |envelope| {
                 envelope.to == replica
-                    && matches!(envelope.message, Message::Shard(ShardMessage::CopyReply { .. }))
+                    && matches!(&envelope.message, Message::Shard(bytes) if matches!(ShardMessage::decode(bytes), ShardMessage::CopyReply { .. }))
             });
             submit_posts(fixture, 5, 100 * MILLISECOND);
             fixture.cluster.release_held_messages();

@@ -149,7 +149,7 @@ fn former_leader_that_resumes_after_a_pause_delays_no_write() {
 #[test]
 fn writes_resume_when_the_leader_is_cut_off_from_all_proxies_or_all_storage() {
     let is_proxy = |role| role == Role::Proxy;
-    let is_storage = |role| matches!(role, Role::Shard(_) | Role::MACHINE_LOG);
+    let is_storage = |role| matches!(role, Role::Shard(_) | Role::MachineLog);
     for (machine_count, group_count) in [(3, 1), (20, 2)] {
         for is_cut_off in [is_proxy, is_storage] {
             for (seed, (blocks_incoming, blocks_outgoing)) in

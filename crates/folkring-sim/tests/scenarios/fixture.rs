@@ -134,7 +134,7 @@ impl Fixture {
     }
 
     pub fn list_machine_logs(&self) -> Vec<NodeId> {
-        self.cluster.list_nodes(Role::MACHINE_LOG)
+        self.cluster.list_nodes(Role::MachineLog)
     }
 
     /// Afterwards a replica counts only with its own disk, which it syncs within 200 ms.

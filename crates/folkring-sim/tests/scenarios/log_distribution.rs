@@ -64,7 +64,7 @@ fn storage_relays_forward_entries_before_their_commit() {
                 let relays = fixture.cluster.list_nodes(Role::STORAGE_RELAY);
                 assert_eq!(relays.len(), 3 * relay_count);
                 fixture.run_for(SECOND);
-                let machine_logs = fixture.cluster.list_nodes(Role::MACHINE_LOG);
+                let machine_logs = fixture.cluster.list_nodes(Role::MachineLog);
                 fixture.intercept_messages(MessageFate::Drop, move |envelope| match &envelope.message {
                     Message::FromPublisher(PublisherMessage::Tail { .. })
                         if relays.contains(&envelope.from) =>

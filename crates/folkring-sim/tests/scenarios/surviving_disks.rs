@@ -70,7 +70,7 @@ fn stop_follower(fixture: &mut Fixture) -> Vec<NodeId> {
 /// Empties the disks of `lost` and the relays' buffers, so that only the shards have the end of the log.
 pub fn lose_log(fixture: &mut Fixture, lost: &[NodeId]) {
     let mut nodes = fixture.cluster.map.nodes.clone();
-    nodes.retain(|_, spec| matches!(spec.role, Role::Sequencer | Role::Relay(_)));
+    nodes.retain(|_, spec| matches!(spec.role, Role::Sequencer | Role::Relay(_) | Role::MachineLog));
     fixture.cycle_power(nodes.into_keys());
     lost.iter().for_each(|&node_id| fixture.cluster.get_damaged_disk(node_id).wipe_disk());
     fixture.cluster.network.clear_faults();

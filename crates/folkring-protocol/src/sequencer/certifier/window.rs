@@ -105,26 +105,26 @@ impl Set {
 
 /// The terms of recent edits. A trader's write that was validated before an edit committed needs them.
 pub(super) struct RecentTerms {
-    /// The current generation, then the previous one.
-    generations: [TermsGeneration; 2],
-    max_generation_bytes: usize,
+    /// The current segment, then the previous one.
+    segments: [TermsSegment; 2],
+    max_segment_bytes: usize,
 }
 
 #[derive(Default)]
-struct TermsGeneration {
+struct TermsSegment {
     /// The revision of each edit, in ascending order, with its offset in `bytes`.
     edits: Vec<(Revision, usize)>,
     bytes: Vec<u8>,
 }
 
 impl RecentTerms {
-    pub fn new(max_generation_bytes: usize) -> Self {
-        Self { generations: Default::default(), max_generation_bytes }
+    pub fn new(max_segment_bytes: usize) -> Self {
+        Self { segments: Default::default(), max_segment_bytes }
     }
 
     pub fn record_terms(&mut self, revision: Revision, terms: EncodedTerms) {
-        let [current, previous] = &mut self.generations;
-        if current.bytes.len() + size_of_val(&current.edits[..]) > self.max_generation_bytes {
+        let [current, previous] = &mut self.segments;
+        if current.bytes.len() + size_of_val(&current.edits[..]) > self.max_segment_bytes {
             std::mem::swap(current, previous);
             current.edits.clear();
             current.bytes.clear();
@@ -134,7 +134,7 @@ impl RecentTerms {
     }
 
     pub fn get_terms(&self, revision: Revision) -> Option<EncodedTerms<'_>> {
-        self.generations.iter().find_map(|TermsGeneration { edits, bytes }| {
+        self.segments.iter().find_map(|TermsSegment { edits, bytes }| {
             let index = edits.binary_search_by_key(&revision, |edit| edit.0).ok()?;
             Some(decode_value(&bytes[edits[index].1..]))
         })

@@ -19,13 +19,13 @@ pub(super) const GATEWAY_DISCOVERY_DELAY: Duration = Duration::from_secs(10);
 pub(super) fn adjust_machine_logs(map: &mut ClusterMap) {
     for (machine_id, node_ids) in group_nodes_by_machine(map) {
         let has_shards = node_ids.iter().any(|node_id| matches!(map.nodes[node_id].role, Role::Shard(_)));
-        match node_ids.iter().find(|node_id| map.nodes[node_id].role == Role::MACHINE_LOG) {
+        match node_ids.iter().find(|node_id| map.nodes[node_id].role == Role::MachineLog) {
             Some(relay) if !has_shards => {
                 map.nodes.remove(relay);
                 map.joining_nodes.remove(relay);
             }
             None if has_shards => {
-                let relay = add_node(map, machine_id, Role::MACHINE_LOG);
+                let relay = add_node(map, machine_id, Role::MachineLog);
                 map.joining_nodes.insert(relay, None);
             }
             _ => {}

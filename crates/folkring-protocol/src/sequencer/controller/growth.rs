@@ -38,7 +38,7 @@ pub(super) fn add_storage_groups(placement: &mut Placement, assessment: &Assessm
         return;
     }
     let is_low = |relay| low_machines.contains(&map.nodes[&relay].machine_id);
-    let needs_space = are_all_full || map.list_nodes(Role::MACHINE_LOG).any(is_low);
+    let needs_space = are_all_full || map.list_nodes(Role::MachineLog).any(is_low);
     let group_count = map.layout().storage_group_count;
     let is_ready = has_enough_hosts(placement);
     let planned_count = if is_ready { placement.counts.storage_group_count } else { 0 };

@@ -14,17 +14,16 @@ pub(super) fn migrate_map(map: &mut ClusterMap) {
     if map.layout().storage_group_count > 0 {
         return;
     }
-    let group_count = (map.list_nodes(Role::MACHINE_LOG).count() / REPLICA_COUNT).max(1);
+    let group_count = (map.list_nodes(Role::MachineLog).count() / REPLICA_COUNT).max(1);
     let layout = &mut map.extension.layout;
     layout.storage_group_count = group_count;
     layout.plan.load.requests_per_s =
         (group_count as u64 * REQUESTS_PER_S_PER_GROUP).max(Load::SCALE_ONE.requests_per_s);
-    map.nodes.retain(|_, spec| match spec.role {
-        Role::Relay(tier) => {
+    map.nodes.retain(|_, spec| {
+        if spec.role.forwards_log() {
             spec.request_targets.clear();
-            matches!(tier, RelayTier::Zone | RelayTier::Feed | RelayTier::Machine)
         }
-        _ => true,
+        !matches!(spec.role, Role::Relay(tier) if !matches!(tier, RelayTier::Zone | RelayTier::Feed))
     });
     map.joining_nodes.retain(|node_id, _| map.nodes.contains_key(node_id));
     assign_links(map);

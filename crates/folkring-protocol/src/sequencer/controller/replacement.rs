@@ -71,7 +71,7 @@ pub(super) fn start_replacements(placement: &mut Placement, assessment: &Assessm
 }
 
 fn is_movable(map: &ClusterMap, node_id: NodeId) -> bool {
-    ![Role::Gateway, Role::MACHINE_LOG].contains(&map.nodes[&node_id].role)
+    ![Role::Gateway, Role::MachineLog].contains(&map.nodes[&node_id].role)
         && map.is_node_in_service(node_id)
         && !map.joining_nodes.contains_key(&node_id)
 }

@@ -92,7 +92,7 @@ pub(super) fn move_slow_nodes(placement: &mut Placement, assessment: &super::Ass
         && sequencers.iter().all(|node_id| assessment.healthy_nodes.contains(node_id));
     let is_movable = |role| match role {
         Role::Sequencer => may_move_sequencer,
-        _ => matches!(role, Role::Proxy | Role::Relay(_)) && role != Role::MACHINE_LOG,
+        _ => matches!(role, Role::Proxy | Role::Relay(_)),
     };
     let mut nodes: Vec<_> = (map.nodes.iter())
         .filter(|&(&node_id, spec)| is_movable(spec.role) && is_slow(node_id))

@@ -8,7 +8,7 @@ use super::EntryLog;
 use super::retention::list_slices;
 use crate::batch::{CommittedBatch, Position};
 use crate::sequencer::Completion;
-use crate::shard::inspection::{ExcerptFilter, LogExcerpt};
+use crate::shard::log_recovery::{ExcerptFilter, LogExcerpt};
 use crate::{Context, DiskLane, ShardId};
 
 impl EntryLog {

@@ -129,15 +129,15 @@ impl EntryLog {
 
 /// A founder starts as a voter of the initial map. Every other node waits until a leader adds it.
 fn build_first_record(context: &mut Context, is_founder: bool) -> Record {
-    let (mut membership, mut generation) = (Membership::default(), 0);
+    let (mut membership, mut log_id) = (Membership::default(), 0);
     if is_founder {
         membership.voters =
             context.map().list_nodes(Role::Sequencer).map(|node_id| RaftId::new(node_id, 0)).collect();
     } else {
         context.count_event("sequencer_started_without_log");
-        generation = (xxhash_rust::xxh3::xxh3_64(&context.incarnation.to_le_bytes()) as u32).max(1);
+        log_id = (xxhash_rust::xxh3::xxh3_64(&context.incarnation.to_le_bytes()) as u32).max(1);
     }
-    let vote = Vote { raft_id: RaftId::new(context.node_id, generation), ..Vote::default() };
+    let vote = Vote { raft_id: RaftId::new(context.node_id, log_id), ..Vote::default() };
     let state = AppliedState::new(context.map().epoch, membership);
     Record::Snapshot { vote, snapshot: Box::new(Snapshot { state, ..Snapshot::default() }) }
 }

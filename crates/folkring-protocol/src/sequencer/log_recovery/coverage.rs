@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use folkring_book::Revision;
 
 use crate::batch::{CommittedBatch, LogGeneration, Position};
-use crate::shard::inspection::LogExcerpt;
+use crate::shard::log_recovery::LogExcerpt;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Boundary {

@@ -34,7 +34,7 @@ use crate::batch::{
 use crate::sequencer::entry::AppliedState;
 use crate::sequencer::log::{EntryLog, Snapshot};
 use crate::sequencer::membership::Membership;
-use crate::shard::inspection::{ExcerptFilter, LogExcerpt};
+use crate::shard::log_recovery::{ExcerptFilter, LogExcerpt};
 use crate::{ClusterMap, NodeId, ShardId};
 
 /// By the node that stores them.

@@ -7,7 +7,7 @@
 //! them into the snapshot with which a new [`LogGeneration`] starts. Nothing changes before that snapshot is complete, and
 //! the replicas have stored their parts of it through a `reservation`.
 //!
-//! The replicas are used only through [`InspectionRequest`]. See `journal/log-recovery.md`.
+//! The replicas are used only through [`RecoveryRequest`]. See `journal/log-recovery.md`.
 
 mod coverage;
 mod map_quorum;
@@ -31,7 +31,7 @@ use self::survey::{ReplicaStates, Survey};
 use super::consensus::Consensus;
 use crate::admin::AdminResult;
 use crate::batch::LogGeneration;
-use crate::shard::inspection::{InspectionReply, InspectionRequest, LogExcerpt, ReplicaSummary};
+use crate::shard::log_recovery::{LogExcerpt, RecoveryReply, RecoveryRequest, ReplicaSummary};
 use crate::{ClusterMap, Context, Instant, MachineId, Message, NodeId, Pacer, Role, ShardId};
 
 /// The command fails if it transfers no page for this long.
@@ -92,24 +92,24 @@ impl LogRecovery {
         context: &mut Context,
         from: NodeId,
         attempt_id: u64,
-        reply: InspectionReply,
+        reply: RecoveryReply,
     ) {
         if attempt_id != self.attempt_id {
             return;
         }
         self.pending_requests.record_reply(from, &reply);
         match reply {
-            InspectionReply::Probed { .. } => {}
-            InspectionReply::Map { newer_map } => self.record_map(context, from, newer_map),
-            InspectionReply::Paused(summary) => {
+            RecoveryReply::Probed { .. } => {}
+            RecoveryReply::Map { newer_map } => self.record_map(context, from, newer_map),
+            RecoveryReply::Paused(summary) => {
                 self.summaries.insert(from, (summary, self.request_duration));
                 let is_known = self.states.get(&from).is_some_and(|state| state.get_summary() == summary);
                 if !is_known && self.reading.is_none() && self.pending_requests.try_start_request(from) {
-                    let request = InspectionRequest::ReadState { map_version: context.map().version };
-                    context.send_message(from, Message::Inspect { attempt_id, request });
+                    let request = RecoveryRequest::ReadState { map_version: context.map().version };
+                    context.send_message(from, Message::Recover { attempt_id, request });
                 }
             }
-            InspectionReply::State { state, newer_map } => {
+            RecoveryReply::State { state, newer_map } => {
                 self.record_map(context, from, newer_map);
                 let generation = LogGeneration::from_index(state.position.index);
                 if state.has_data && generation > self.followed_generation && self.reading.is_none() {
@@ -129,16 +129,16 @@ impl LogRecovery {
                     self.progressed_at = context.now;
                 }
             }
-            InspectionReply::Excerpt { cursor, page, next_cursor } => {
+            RecoveryReply::Excerpt { cursor, page, next_cursor } => {
                 if let Some(reading) = &mut self.reading {
                     reading.add_page(from, cursor, page, next_cursor);
                     self.progressed_at = context.now;
                 }
             }
-            InspectionReply::DiskFull => {
+            RecoveryReply::DiskFull => {
                 self.reservation.iter_mut().for_each(|reservation| reservation.record_full_disk(from))
             }
-            InspectionReply::Reserved { page_count } => {
+            RecoveryReply::Reserved { page_count } => {
                 if self.reservation.as_mut().is_some_and(|pending| pending.record_reply(from, page_count)) {
                     self.progressed_at = context.now;
                 }
@@ -280,11 +280,11 @@ impl LogRecovery {
                     .nodes
                     .iter()
                     .filter(|(_, spec)| !self.responders.contains(&spec.machine_id));
-                let request = InspectionRequest::ReadMap { map_version: context.map().version };
+                let request = RecoveryRequest::ReadMap { map_version: context.map().version };
                 requests.extend(nodes.map(|(&node_id, _)| (node_id, request.clone())));
             }
             self.request_duration += context.settings.shard_tick();
-            let pause = InspectionRequest::Pause { generation: self.followed_generation };
+            let pause = RecoveryRequest::Pause { generation: self.followed_generation };
             requests.extend(list_replicas(context).into_iter().map(|(replica, _)| (replica, pause.clone())));
             requests.extend(self.pending_requests.list_probes());
         }
@@ -297,7 +297,7 @@ impl LogRecovery {
         }
         due_requests.retain(|&(replica, _)| self.pending_requests.try_start_request(replica));
         for (replica, request) in requests.into_iter().chain(due_requests) {
-            context.send_message(replica, Message::Inspect { attempt_id: self.attempt_id, request });
+            context.send_message(replica, Message::Recover { attempt_id: self.attempt_id, request });
         }
     }
 
@@ -306,10 +306,10 @@ impl LogRecovery {
         for (replica, shard_id) in list_replicas(context) {
             let request = reading.and_then(|Reading { survey, generation, .. }| {
                 let last_index = survey.shards.get(&shard_id)?.end.index;
-                Some(InspectionRequest::ResumeIn { generation: *generation, last_index })
+                Some(RecoveryRequest::ResumeIn { generation: *generation, last_index })
             });
-            let request = request.unwrap_or(InspectionRequest::Resume);
-            context.send_message(replica, Message::Inspect { attempt_id: self.attempt_id, request });
+            let request = request.unwrap_or(RecoveryRequest::Resume);
+            context.send_message(replica, Message::Recover { attempt_id: self.attempt_id, request });
         }
         if let Err(reason) = &result {
             tracing::warn!(reason, "the surviving disks were not accepted");

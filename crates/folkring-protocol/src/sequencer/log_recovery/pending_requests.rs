@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use crate::NodeId;
-use crate::shard::inspection::{InspectionReply, InspectionRequest};
+use crate::shard::log_recovery::{RecoveryReply, RecoveryRequest};
 
 #[derive(Default)]
 pub(super) struct PendingRequests {
@@ -25,10 +25,10 @@ impl PendingRequests {
         true
     }
 
-    pub fn record_reply(&mut self, replica: NodeId, reply: &InspectionReply) {
+    pub fn record_reply(&mut self, replica: NodeId, reply: &RecoveryReply) {
         let has_ended = match reply {
-            InspectionReply::Paused(_) | InspectionReply::Map { .. } => false,
-            InspectionReply::Probed { request_number } => {
+            RecoveryReply::Paused(_) | RecoveryReply::Map { .. } => false,
+            RecoveryReply::Probed { request_number } => {
                 self.request_numbers.get(&replica) == Some(request_number)
             }
             _ => true,
@@ -38,9 +38,9 @@ impl PendingRequests {
         }
     }
 
-    pub fn list_probes(&self) -> impl Iterator<Item = (NodeId, InspectionRequest)> {
+    pub fn list_probes(&self) -> impl Iterator<Item = (NodeId, RecoveryRequest)> {
         self.request_numbers
             .iter()
-            .map(|(&replica, &request_number)| (replica, InspectionRequest::Probe { request_number }))
+            .map(|(&replica, &request_number)| (replica, RecoveryRequest::Probe { request_number }))
     }
 }

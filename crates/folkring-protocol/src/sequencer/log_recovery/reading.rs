@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::merge::Excerpts;
 use super::survey::Survey;
 use crate::batch::LogGeneration;
-use crate::shard::inspection::{ExcerptCursor, ExcerptFilter, InspectionRequest, LogExcerpt};
+use crate::shard::log_recovery::{ExcerptCursor, ExcerptFilter, LogExcerpt, RecoveryRequest};
 use crate::{Context, Instant, NodeId};
 
 #[derive(Default)]
@@ -55,15 +55,13 @@ impl Reading {
         }
     }
 
-    pub fn take_due_requests(&mut self, context: &mut Context) -> Vec<(NodeId, InspectionRequest)> {
+    pub fn take_due_requests(&mut self, context: &mut Context) -> Vec<(NodeId, RecoveryRequest)> {
         let mut requests = Vec::new();
         for (&replica, PartialExcerpt { cursor, next_request_at, .. }) in &mut self.partial_excerpts {
             if context.is_due(*next_request_at) {
                 *next_request_at = context.now + context.settings.shard_wait_timeout();
-                requests.push((
-                    replica,
-                    InspectionRequest::Read { filter: self.filter.clone(), cursor: *cursor },
-                ));
+                requests
+                    .push((replica, RecoveryRequest::Read { filter: self.filter.clone(), cursor: *cursor }));
             }
         }
         requests

@@ -9,12 +9,12 @@ use super::survey::Survey;
 use crate::batch::{CommittedBatch, LogGeneration};
 use crate::map::{REPLICA_COUNT, ShardSpec};
 use crate::sequencer::log::{Snapshot, take_page};
-use crate::shard::inspection::{InspectionRequest, MIN_PAGE_BYTES};
+use crate::shard::log_recovery::{MIN_PAGE_BYTES, RecoveryRequest};
 use crate::{Context, Instant, NodeId};
 
 struct PendingReplica {
     /// The requests that it has not confirmed, in reverse order.
-    requests: Vec<InspectionRequest>,
+    requests: Vec<RecoveryRequest>,
     /// The reservation counts as the first.
     confirmed_count: usize,
     next_request_at: Instant,
@@ -34,11 +34,11 @@ impl Reservation {
         let mut pending_replicas = BTreeMap::new();
         for &shard_id in survey.shards.keys() {
             let mut slices = snapshot.list_slices().filter(|&(other_id, _)| other_id == shard_id).peekable();
-            let mut requests = vec![InspectionRequest::Reserve { generation }];
+            let mut requests = vec![RecoveryRequest::Reserve { generation }];
             while slices.peek().is_some() {
                 let page = take_page(&mut slices, context.settings.fetch_bytes.max(MIN_PAGE_BYTES));
                 let slices: Vec<CommittedBatch> = page.into_iter().map(|(_, slice)| slice).collect();
-                requests.push(InspectionRequest::StorePage {
+                requests.push(RecoveryRequest::StorePage {
                     generation,
                     page_index: requests.len() - 1,
                     slices,
@@ -98,7 +98,7 @@ impl Reservation {
         true
     }
 
-    pub fn take_due_requests(&mut self, context: &mut Context) -> Vec<(NodeId, InspectionRequest)> {
+    pub fn take_due_requests(&mut self, context: &mut Context) -> Vec<(NodeId, RecoveryRequest)> {
         let is_reserved = self.pending_replicas.values().all(|pending| pending.confirmed_count > 0);
         let mut requests = Vec::new();
         for (&replica, pending) in &mut self.pending_replicas {

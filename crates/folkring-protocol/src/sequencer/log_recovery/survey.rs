@@ -11,7 +11,7 @@ use super::suffixes::remove_replaced_entries;
 use crate::batch::{LogGeneration, Position};
 use crate::map::{REPLICA_COUNT, SlotSet};
 use crate::sequencer::log::EntryLog;
-use crate::shard::inspection::{ExcerptFilter, ReplicaState};
+use crate::shard::log_recovery::{ExcerptFilter, ReplicaState};
 use crate::{ClusterMap, NodeId, Role, ShardId};
 
 /// A replica that is more revisions than this behind its shard gets no slices, and copies a peer instead.

@@ -42,7 +42,7 @@ use super::state::{Horizons, ShardState};
 use crate::batch::LogGeneration;
 use crate::codec::encode_value;
 use crate::map::REPLICA_COUNT;
-use crate::{Context, DiskLane, Instant, Message, NodeId};
+use crate::{Context, DiskLane, Instant, NodeId};
 
 /// In `shard_tick`s: the interval of announcements, and the time for which one holds. The latter also separates the
 /// turns of two replicas to start an upload, a failed step from its repetition, and two checks of the anchor.
@@ -219,7 +219,7 @@ impl Archiver {
                     self.unconfirmed_upload.as_ref().filter(|_| revision_sum == 0).cloned()
                 };
                 if let Some(message) = reply.map(ArchiveMessage::Slots) {
-                    context.send_message(from, Message::Shard(ShardMessage::Archive(message)));
+                    context.send_message(from, ShardMessage::Archive(message).into());
                 }
             }
             ArchiveMessage::Slots(mut peer) => {
@@ -255,7 +255,7 @@ impl Archiver {
                 has_check_object: self.has_check_object,
             };
             for peer in list_peers(context, replica.state.shard_id) {
-                context.send_message(peer, Message::Shard(ShardMessage::Archive(message.clone())));
+                context.send_message(peer, ShardMessage::Archive(message.clone()).into());
             }
         }
         self.advance_upload(context, replica)

@@ -15,7 +15,7 @@ use crate::shard::history::reader::{HistoryReader, ReadFailure, ReadResult};
 use crate::shard::history_jobs::HistoryOutcome;
 use crate::shard::loader::{Load, LoadedValue};
 use crate::shard::query::ReadReply;
-use crate::shard::replica::{Generation, JobOutcome, Replica};
+use crate::shard::replica::{FileSetId, JobOutcome, Replica};
 use crate::{Context, DiskLane, Instant, Message, NodeId};
 
 const LANE_COUNT: usize = 4;
@@ -34,15 +34,15 @@ pub struct PendingRead {
     history: HistoryReader,
     sequence: u64,
     step_count: u64,
-    /// These two apply to a load: the generation of its loader, and when it ends unless a check has asked for it again.
-    generation: Generation,
+    /// These two apply to a load: the file set of its loader, and when it ends unless a check has asked for it again.
+    file_set: FileSetId,
     load_deadline: Instant,
 }
 
 pub enum StepResult {
     Unfinished(Box<PendingRead>),
     Query { sender: NodeId, tag: u64, reply: ReadResult<ShardReply> },
-    Load { load: Load, generation: Generation, value: ReadResult<LoadedValue> },
+    Load { load: Load, file_set: FileSetId, value: ReadResult<LoadedValue> },
 }
 
 impl PendingRead {
@@ -58,7 +58,7 @@ impl PendingRead {
         };
         match self.read {
             ArchiveRead::Load(load) if !matches!(value, Err(ReadFailure::Unfinished)) => {
-                StepResult::Load { load, generation: self.generation, value }
+                StepResult::Load { load, file_set: self.file_set, value }
             }
             _ => StepResult::Unfinished(self),
         }
@@ -112,7 +112,7 @@ impl ArchiveReads {
             history: HistoryReader { archive, ..history },
             sequence: self.last_sequence,
             step_count: 0,
-            generation: replica.generation,
+            file_set: replica.file_set,
             load_deadline: deadline,
         };
         self.queue.insert(pending.sequence, Box::new(pending));
@@ -145,9 +145,9 @@ impl ArchiveReads {
                     reply.unwrap_or_else(|failure| ShardReply::ArchiveUnavailable(failure.to_string()));
                 context.send_message(sender, Message::QueryReply { tag, reply });
             }
-            StepResult::Load { load, generation, value } => {
+            StepResult::Load { load, file_set, value } => {
                 self.load_count -= 1;
-                if generation == replica.generation {
+                if file_set == replica.file_set {
                     let value = value.unwrap_or(LoadedValue::ArchiveUnavailable);
                     replica.state.loader.store_value(&load, Some(value));
                 }
@@ -161,7 +161,7 @@ impl ArchiveReads {
         let next_deadline = now + context.settings.request_timeout();
         let abandoned = self.queue.extract_if(.., |_, pending| match &pending.read {
             &ArchiveRead::Query { sender, tag, .. } => now >= self.query_deadlines[&(sender, tag)],
-            ArchiveRead::Load(_) if pending.generation != replica.generation => true,
+            ArchiveRead::Load(_) if pending.file_set != replica.file_set => true,
             ArchiveRead::Load(_) if now < pending.load_deadline => false,
             ArchiveRead::Load(load) => {
                 pending.load_deadline = next_deadline;
@@ -174,7 +174,7 @@ impl ArchiveReads {
                 ArchiveRead::Query { sender, tag, .. } => drop(self.query_deadlines.remove(&(sender, tag))),
                 ArchiveRead::Load(load) => {
                     self.load_count -= 1;
-                    if pending.generation == replica.generation {
+                    if pending.file_set == replica.file_set {
                         loader.store_value(&load, None);
                     }
                 }

@@ -20,7 +20,7 @@ use crate::shard::history::keys::list_data_key_ranges;
 use crate::shard::replica::{JobOutcome, Replica};
 use crate::shard::retention::PIN_TIMEOUT_COUNT;
 use crate::shard::state::ShardState;
-use crate::{Context, DiskLane, Instant, Message, NodeId};
+use crate::{Context, DiskLane, Instant, NodeId};
 
 /// The size of a reply with blocks, for each unit of `shard_step_count`.
 const BLOCK_BYTES_PER_ITEM: usize = 128;
@@ -78,7 +78,7 @@ impl CopyServer {
     ) {
         reply.charge_cpu_time(context, &mut self.budget);
         let (applied_index, reply) = (state.position().index, Box::new(reply));
-        context.send_message(peer, Message::Shard(ShardMessage::CopyReply { tag, applied_index, reply }));
+        context.send_message(peer, ShardMessage::CopyReply { tag, applied_index, reply }.into());
     }
 
     pub fn poll(&mut self, context: &mut Context, replica: &mut Replica, is_trusted: bool) {

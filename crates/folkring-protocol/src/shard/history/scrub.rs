@@ -10,7 +10,7 @@ use folkring_storage::{MergeCursor, Result, RunFamily};
 use super::pass::{HistoryPass, PassStatus};
 use crate::shard::history_jobs::HistoryOutcome;
 use crate::shard::pacing::stagger_threshold;
-use crate::shard::replica::{Generation, JobOutcome};
+use crate::shard::replica::{FileSetId, JobOutcome};
 use crate::shard::state::ShardState;
 use crate::{Context, DiskLane, Instant};
 
@@ -53,7 +53,7 @@ pub struct Scrubber {
 
 impl Scrubber {
     /// The replica's tick causes the polls.
-    pub fn poll(&mut self, context: &mut Context, generation: Generation, state: &ShardState) {
+    pub fn poll(&mut self, context: &mut Context, file_set: FileSetId, state: &ShardState) {
         let interval = context.settings.hash_comparison_interval();
         let get_first_time = || context.now + interval * stagger_threshold(context, 64, 128) as u32 / 64;
         if context.now < *self.next_step_at.get_or_insert_with(get_first_time) {
@@ -76,7 +76,7 @@ impl Scrubber {
         let job = move || {
             JobOutcome::History(HistoryOutcome::Scrubbed(scrub.and_then(|scrub| scrub.run_step(entry_count))))
         };
-        generation.run_job(context, DiskLane::Background, job);
+        file_set.run_job(context, DiskLane::Background, job);
     }
 
     pub fn complete_step(&mut self, context: &mut Context, scrub: Scrub) {

@@ -72,7 +72,7 @@ fn transient_read_error_on_all_holders_of_the_data_discards_nothing() {
     let selectors: [fn(Role) -> bool; 4] = [
         |_| true,
         |role| role == Role::Sequencer,
-        |role| role == Role::MACHINE_LOG,
+        |role| role == Role::MachineLog,
         |role| matches!(role, Role::Shard(_)),
     ];
     for is_selected in selectors {

@@ -87,7 +87,7 @@ fn concurrent_successors_of_a_shard_copy_three_different_replicas() {
         let sources = Rc::new(RefCell::new(BTreeMap::new()));
         let recorded_sources = sources.clone();
         fixture.intercept_messages(MessageFate::Drop, move |envelope| {
-            if matches!(envelope.message, Message::Shard(ShardMessage::CopyRequest { .. })) {
+            if matches!(&envelope.message, Message::Shard(bytes) if matches!(ShardMessage::decode(bytes), ShardMessage::CopyRequest { .. })) {
                 recorded_sources.borrow_mut().insert(envelope.from, envelope.to);
             }
             false

@@ -33,7 +33,7 @@ use crate::fixture::{
 /// Empties the disks of all sequencers and the relays' buffers, and ends the faults of the network.
 fn lose_all_logs(fixture: &mut Fixture) {
     let mut nodes = fixture.cluster.map.nodes.clone();
-    nodes.retain(|_, spec| matches!(spec.role, Role::Sequencer | Role::Relay(_)));
+    nodes.retain(|_, spec| matches!(spec.role, Role::Sequencer | Role::Relay(_) | Role::MachineLog));
     fixture.cycle_power(nodes.into_keys());
     for node_id in fixture.cluster.list_nodes(Role::Sequencer) {
         fixture.cluster.get_damaged_disk(node_id).wipe_disk();
@@ -135,7 +135,7 @@ fn excerpt_and_first_snapshot_of_25_mib_are_sent_in_pages() {
     post_large_offers(fixture);
     lose_all_logs(fixture);
     fixture.intercept_messages(MessageFate::Drop, |envelope| {
-        matches!(envelope.message, Message::Sequencer(_) | Message::Inspected { .. })
+        matches!(envelope.message, Message::Sequencer(_) | Message::RecoveryReply { .. })
             && encode_value(&envelope.message).len() > 4 << 20
     });
     fixture.execute_disk_acceptance().unwrap().unwrap();

@@ -22,7 +22,7 @@ fn rebuild_from_the_destination_of_an_unfinished_move_copies_the_whole_history()
         // The destinations copy the slot's runs, but not its offers.
         fixture.intercept_messages(MessageFate::Drop, move |envelope| {
             sources.contains(&envelope.to)
-                && matches!(&envelope.message, Message::Shard(message) if format!("{message:?}").contains("ReadPage"))
+                && matches!(&envelope.message, Message::Shard(bytes) if format!("{:?}", folkring_protocol::shard::ShardMessage::decode(bytes)).contains("ReadPage"))
         });
         let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 3);
         let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };

@@ -18,7 +18,7 @@ fn recover_with_bandwidth(fixture: &mut Fixture, mbit_per_s: f64) -> usize {
     let byte_count = Rc::new(Cell::new(0));
     let recorded_count = byte_count.clone();
     fixture.cluster.network.set_filter(move |envelope| {
-        if matches!(envelope.message, Message::Inspect { .. } | Message::Inspected { .. })
+        if matches!(envelope.message, Message::Recover { .. } | Message::RecoveryReply { .. })
             || carries_snapshot(&envelope.message)
         {
             recorded_count.set(recorded_count.get() + encode_value(&envelope.message).len());

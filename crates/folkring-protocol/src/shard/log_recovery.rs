@@ -22,7 +22,7 @@ pub(super) use self::recovered_slices::LoadedPage;
 use self::recovered_slices::{PageCursor, RecoveredSlices};
 use super::Shard;
 use super::hints::read_hints;
-use super::replica::{Generation, JobOutcome};
+use super::replica::{FileSetId, JobOutcome};
 use crate::batch::{CommittedBatch, Control, LogGeneration, Position, slice_batch};
 use crate::codec::{decode_value, encode_value};
 use crate::hints::Hint;
@@ -40,7 +40,7 @@ pub(crate) const MIN_PAGE_BYTES: usize = 4 << 10;
 
 /// Every request can be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum InspectionRequest {
+pub enum RecoveryRequest {
     /// Stops applying the log, and gives `Paused` once the position is durable. A replica that has stored the pages of
     /// `generation` first applies them.
     Pause { generation: LogGeneration },
@@ -62,7 +62,7 @@ pub enum InspectionRequest {
     ReadMap { map_version: u64 },
 }
 
-impl InspectionRequest {
+impl RecoveryRequest {
     /// A pause must not expire while a page is being transmitted.
     pub(crate) fn channel(&self) -> Channel {
         match self {
@@ -73,7 +73,7 @@ impl InspectionRequest {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum InspectionReply {
+pub enum RecoveryReply {
     Paused(ReplicaSummary),
     /// Follows the replies to all earlier requests on its channel.
     Probed {
@@ -102,7 +102,7 @@ pub enum InspectionReply {
     },
 }
 
-impl InspectionReply {
+impl RecoveryReply {
     pub(crate) fn channel(&self) -> Channel {
         if matches!(self, Self::Paused(_)) { Channel::Clearing } else { Channel::Bulk }
     }
@@ -264,7 +264,7 @@ pub(crate) fn mark_original_disk(config: &NodeConfig) -> Result<()> {
     Ok(())
 }
 
-pub(super) struct Inspection {
+pub(super) struct RecoveryParticipant {
     has_original_disk: bool,
     pub was_opened_empty: bool,
     /// The highest generation that an attempt has reserved, and the id of that attempt.
@@ -274,7 +274,7 @@ pub(super) struct Inspection {
     pause: Option<Pause>,
 }
 
-impl Inspection {
+impl RecoveryParticipant {
     pub fn open(file_system: &Arc<dyn FileSystem>, position: Position) -> Result<Self> {
         let contents = match read_atomic_file(file_system, GENERATION_NAME) {
             // The other replicas have the same reservation.
@@ -342,13 +342,13 @@ impl Shard {
         &mut self,
         context: &mut Context,
     ) -> std::result::Result<(), InvariantError> {
-        self.inspection.recovered_slices.remove_obsolete_pages(context, &self.replica);
-        while self.inspection.is_paused(context)
+        self.log_recovery.recovered_slices.remove_obsolete_pages(context, &self.replica);
+        while self.log_recovery.is_paused(context)
             && !self.replica.is_waiting_for_disk(&context.settings)
-            && let Some(Pause { page_cursor, .. }) = &mut self.inspection.pause
+            && let Some(Pause { page_cursor, .. }) = &mut self.log_recovery.pause
         {
             let Some(slice) = page_cursor.take_slice(self.replica.state.position()) else {
-                self.inspection.recovered_slices.start_load(context, &self.replica, page_cursor);
+                self.log_recovery.recovered_slices.start_load(context, &self.replica, page_cursor);
                 break;
             };
             context.count_event("shard_recovered_slices_applied");
@@ -361,17 +361,18 @@ impl Shard {
         Ok(())
     }
 
-    pub(super) fn handle_inspection(
+    pub(super) fn handle_recovery_request(
         &mut self,
         context: &mut Context,
         from: NodeId,
         attempt_id: u64,
-        request: InspectionRequest,
+        request: RecoveryRequest,
     ) {
-        let Inspection { pause, reservation, recovered_slices, is_reading, .. } = &mut self.inspection;
+        let RecoveryParticipant { pause, reservation, recovered_slices, is_reading, .. } =
+            &mut self.log_recovery;
         let expires_at = context.now + context.settings.health_timeout() * PAUSE_TIMEOUT_COUNT;
         if pause.as_ref().is_none_or(|pause| pause.attempt_id != attempt_id)
-            && let InspectionRequest::Pause { generation } = request
+            && let RecoveryRequest::Pause { generation } = request
         {
             let page_cursor = PageCursor::new(generation);
             *pause = Some(Pause {
@@ -386,11 +387,11 @@ impl Shard {
         let Some(pause) = pause.as_mut().filter(|pause| pause.attempt_id == attempt_id) else { return };
         pause.expires_at = expires_at;
         match request {
-            InspectionRequest::Pause { .. } | InspectionRequest::ReadState { .. }
+            RecoveryRequest::Pause { .. } | RecoveryRequest::ReadState { .. }
                 if recovered_slices.has_next_page(&self.replica, &pause.page_cursor)
                     && self.rebuild.is_none()
                     && !self.integrity.is_quarantined() => {}
-            InspectionRequest::Pause { .. } | InspectionRequest::ReadState { .. } => {
+            RecoveryRequest::Pause { .. } | RecoveryRequest::ReadState { .. } => {
                 let (state, suffix) = (&self.replica.state, pause.suffix.clone());
                 if let Some(machine_log) =
                     context.map().find_machine_log(context.node_id).filter(|_| suffix.is_none())
@@ -402,68 +403,71 @@ impl Shard {
                     self.describe_durable_state(suffix.unwrap_or_default()).map(Box::new)
                 {
                     let reply = match request {
-                        InspectionRequest::ReadState { map_version } => {
+                        RecoveryRequest::ReadState { map_version } => {
                             let newer_map =
                                 (context.map().version > map_version).then(|| context.map().clone());
-                            InspectionReply::State { state, newer_map }
+                            RecoveryReply::State { state, newer_map }
                         }
-                        _ => InspectionReply::Paused(state.get_summary()),
+                        _ => RecoveryReply::Paused(state.get_summary()),
                     };
-                    context.send_message(from, Message::Inspected { attempt_id, reply });
+                    context.send_message(from, Message::RecoveryReply { attempt_id, reply });
                 }
             }
-            InspectionRequest::Read { .. }
-            | InspectionRequest::Reserve { .. }
-            | InspectionRequest::StorePage { .. }
-            | InspectionRequest::Probe { .. }
+            RecoveryRequest::Read { .. }
+            | RecoveryRequest::Reserve { .. }
+            | RecoveryRequest::StorePage { .. }
+            | RecoveryRequest::Probe { .. }
                 if *is_reading => {}
-            InspectionRequest::Probe { request_number } => {
-                let reply = InspectionReply::Probed { request_number };
-                context.send_message(from, Message::Inspected { attempt_id, reply });
+            RecoveryRequest::Probe { request_number } => {
+                let reply = RecoveryReply::Probed { request_number };
+                context.send_message(from, Message::RecoveryReply { attempt_id, reply });
             }
-            InspectionRequest::Read { filter, cursor } => {
+            RecoveryRequest::Read { filter, cursor } => {
                 let (log, file_system) = (self.replica.log_writer.log.clone(), self.directory.0.clone());
                 let max_bytes = context.settings.fetch_bytes.max(MIN_PAGE_BYTES);
                 let job = move || read_excerpt(&log, &file_system, &filter, cursor, max_bytes);
-                self.start_inspection_job(context, from, attempt_id, job);
+                self.start_recovery_job(context, from, attempt_id, job);
             }
-            InspectionRequest::Reserve { generation } => {
+            RecoveryRequest::Reserve { generation } => {
                 if generation <= reservation.0 && *reservation != (generation, attempt_id) {
                     return;
                 }
                 *reservation = (generation, attempt_id);
                 let (file_system, contents) = (self.directory.0.clone(), encode_value(reservation));
-                self.start_inspection_job(context, from, attempt_id, move || {
+                self.start_recovery_job(context, from, attempt_id, move || {
                     match write_atomic_file(&file_system, GENERATION_NAME, &contents) {
-                        Err(error) if error.is_disk_full() => Ok(InspectionReply::DiskFull),
-                        result => result.map(|()| InspectionReply::Reserved { page_count: 0 }),
+                        Err(error) if error.is_disk_full() => Ok(RecoveryReply::DiskFull),
+                        result => result.map(|()| RecoveryReply::Reserved { page_count: 0 }),
                     }
                 });
             }
-            InspectionRequest::StorePage { generation, page_index, slices } => {
+            RecoveryRequest::StorePage { generation, page_index, slices } => {
                 let write_page = recovered_slices.prepare_write((generation, page_index), slices);
                 let job =
-                    move || write_page().map(|()| InspectionReply::Reserved { page_count: page_index + 1 });
-                self.start_inspection_job(context, from, attempt_id, job);
+                    move || write_page().map(|()| RecoveryReply::Reserved { page_count: page_index + 1 });
+                self.start_recovery_job(context, from, attempt_id, job);
             }
-            InspectionRequest::ReadMap { .. } => unreachable!("Node::handle_message answers ReadMap"),
-            InspectionRequest::Resume => pause.is_over = true,
-            InspectionRequest::ResumeIn { generation, last_index } => {
+            RecoveryRequest::ReadMap { .. } => unreachable!("Node::handle_message answers ReadMap"),
+            RecoveryRequest::Resume => pause.is_over = true,
+            RecoveryRequest::ResumeIn { generation, last_index } => {
                 pause.limit = Some((generation, last_index))
             }
         }
     }
 
-    fn start_inspection_job(
+    fn start_recovery_job(
         &mut self,
         context: &mut Context,
         sequencer: NodeId,
         attempt_id: u64,
-        job: impl FnOnce() -> Result<InspectionReply> + Send + 'static,
+        job: impl FnOnce() -> Result<RecoveryReply> + Send + 'static,
     ) {
-        self.inspection.is_reading = true;
+        self.log_recovery.is_reading = true;
         self.replica.run_job(context, DiskLane::Background, move || {
-            JobOutcome::Inspected(sequencer, job().map(|reply| Message::Inspected { attempt_id, reply }))
+            JobOutcome::RecoveryReply(
+                sequencer,
+                job().map(|reply| Message::RecoveryReply { attempt_id, reply }),
+            )
         });
     }
 
@@ -489,16 +493,16 @@ impl Shard {
             fill_horizon: state.metadata.horizons.fill_time,
             slots: state.slots().required.clone(),
             has_data,
-            has_lost_data: self.inspection.was_opened_empty && !self.has_caught_up || suffix.is_incomplete,
-            // A replica that discards corrupt files continues in another generation.
-            is_unused: self.inspection.has_original_disk
-                && self.replica.generation == Generation::default()
+            has_lost_data: self.log_recovery.was_opened_empty && !self.has_caught_up || suffix.is_incomplete,
+            // A replica that discards corrupt files continues in another file set.
+            is_unused: self.log_recovery.has_original_disk
+                && self.replica.file_set == FileSetId::default()
                 && state.position().index == 0
                 && !self.integrity.is_quarantined(),
-            has_original_disk: self.inspection.has_original_disk,
-            reserved_generation: self.inspection.reservation.0,
+            has_original_disk: self.log_recovery.has_original_disk,
+            reserved_generation: self.log_recovery.reservation.0,
             suffix,
-            reserving_attempt_id: self.inspection.reservation.1,
+            reserving_attempt_id: self.log_recovery.reservation.1,
         })
     }
 }
@@ -509,7 +513,7 @@ fn read_excerpt(
     filter: &ExcerptFilter,
     cursor: ExcerptCursor,
     max_bytes: usize,
-) -> Result<InspectionReply> {
+) -> Result<RecoveryReply> {
     let mut page = LogExcerpt::default();
     let records = cursor.log_position.into_iter().flat_map(|position| log.read_from(position));
     for record in records {
@@ -520,12 +524,12 @@ fn read_excerpt(
         };
         if page.byte_count >= max_bytes {
             let next_cursor = Some(ExcerptCursor { log_position: Some(record.position), ..cursor });
-            return Ok(InspectionReply::Excerpt { cursor, page, next_cursor });
+            return Ok(RecoveryReply::Excerpt { cursor, page, next_cursor });
         }
         page.append_batch(filter, &decode_value(&record.payload));
     }
     let (hints, next_number) = read_hints(file_system, cursor.hint_file_number)?;
     let next_cursor =
         next_number.map(|hint_file_number| ExcerptCursor { log_position: None, hint_file_number });
-    Ok(InspectionReply::Excerpt { cursor, page: LogExcerpt { hints, ..page }, next_cursor })
+    Ok(RecoveryReply::Excerpt { cursor, page: LogExcerpt { hints, ..page }, next_cursor })
 }
