@@ -1,13 +1,12 @@
 //! What a worker measures. Measurements of threads and machines merge into one value.
 
 use std::collections::BTreeMap;
-use std::ops::{AddAssign, Index, IndexMut};
+use std::ops::{AddAssign, Index, IndexMut, Range};
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use crate::latencies::Latencies;
 use crate::observations::Observation;
-use crate::schedule::WINDOW_US;
 use crate::system::StageTimes;
 
 /// The kinds of request whose latencies are reported separately.
@@ -108,6 +107,7 @@ pub(crate) struct Second {
     pub trader_operation_count: u64,
     /// Attempts that were refused or timed out.
     pub failed_attempt_count: u64,
+    pub refused_attempt_count: u64,
     pub cleared: Latencies,
 }
 
@@ -116,6 +116,7 @@ impl AddAssign for Second {
         self.proposal_count += other.proposal_count;
         self.trader_operation_count += other.trader_operation_count;
         self.failed_attempt_count += other.failed_attempt_count;
+        self.refused_attempt_count += other.refused_attempt_count;
         self.cleared += other.cleared;
     }
 }
@@ -171,10 +172,8 @@ pub(crate) struct Measurements {
     counters: [u64; COUNTER_COUNT],
     pub seconds: Vec<Second>,
     pub efficiency: EfficiencyCounts,
-    /// One bit per millisecond after warmup, set if a loop was acknowledged in it.
-    pub clearing_bitmap: Vec<u64>,
-    /// Cleared loops by the 250 ms window of their acknowledgement.
-    pub cleared_windows: Vec<u64>,
+    /// Cleared loops by the millisecond of their acknowledgement, from the end of warmup.
+    pub cleared_counts: Vec<u32>,
     /// Attempts that did not commit, by reason.
     pub reason_counts: BTreeMap<String, u64>,
     /// The longest time from a recovery deadline until an earlier proposal was resolved.
@@ -198,9 +197,14 @@ impl Measurements {
 
     pub fn record_clearing(&mut self, offset_us: u64, latency_us: u64) {
         self.get_second_mut(offset_us).cleared.record_latency(Some(latency_us));
-        *get_or_extend(&mut self.cleared_windows, (offset_us / WINDOW_US) as usize) += 1;
-        let offset_ms = (offset_us / 1000) as usize;
-        *get_or_extend(&mut self.clearing_bitmap, offset_ms / 64) |= 1 << (offset_ms % 64);
+        *get_or_extend(&mut self.cleared_counts, (offset_us / 1000) as usize) += 1;
+    }
+
+    /// The mean rate of acknowledged loops. `times_s` counts from the end of warmup, and may start before it.
+    pub fn get_cleared_per_s(&self, times_s: Range<f64>) -> f64 {
+        let times_ms = (times_s.start * 1e3) as usize..(times_s.end * 1e3) as usize;
+        let counts = self.cleared_counts.iter().skip(times_ms.start).take(times_ms.len());
+        counts.map(|&count| f64::from(count)).sum::<f64>() * 1e3 / times_ms.len() as f64
     }
 
     pub fn record_resync(&mut self, duration_s: f64) {
@@ -213,8 +217,7 @@ impl AddAssign for Measurements {
         self.latencies.iter_mut().zip(other.latencies).for_each(|(total, part)| *total += part);
         self.counters.iter_mut().zip(other.counters).for_each(|(total, part)| *total += part);
         merge_elements(&mut self.seconds, other.seconds, AddAssign::add_assign);
-        merge_elements(&mut self.clearing_bitmap, other.clearing_bitmap, |total, part| *total |= part);
-        merge_elements(&mut self.cleared_windows, other.cleared_windows, AddAssign::add_assign);
+        merge_elements(&mut self.cleared_counts, other.cleared_counts, AddAssign::add_assign);
         self.efficiency += other.efficiency;
         for (reason, count) in other.reason_counts {
             *self.reason_counts.entry(reason).or_default() += count;

@@ -97,7 +97,9 @@ impl Observer for Recorder<'_> {
         *self.records.reason_counts.entry(response.reason).or_default() +=
             u64::from(now_us >= self.schedule.measured_us.start);
         if let Some(offset_us) = self.schedule.get_offset_us(now_us) {
-            self.records.measurements.get_second_mut(offset_us).failed_attempt_count += 1;
+            let second = self.records.measurements.get_second_mut(offset_us);
+            second.failed_attempt_count += 1;
+            second.refused_attempt_count += u64::from(response.outcome == Outcome::Refused);
         }
         if let Some(server) = self.count_answer(response, now_us) {
             server.failed_attempt_count += 1;

@@ -1,7 +1,9 @@
 //! The result of a run. It serializes to the JSON of `folkring bench --json` and displays as its summary.
 
 mod criteria;
+mod gaps;
 mod html;
+mod impact;
 mod rates;
 mod recovery;
 mod stages;
@@ -11,9 +13,11 @@ mod usage;
 use std::collections::BTreeMap;
 
 pub use criteria::Criterion;
+pub use gaps::ClearingGap;
+pub use impact::Impact;
 pub use rates::Rates;
 pub(crate) use recovery::find_disturbance_start_s;
-pub use recovery::{ClearingGap, FaultResult, OverloadResult};
+pub use recovery::{FaultResult, OverloadResult};
 use serde::Serialize;
 pub use stages::StageSummary;
 pub(crate) use usage::UsageMonitor;
@@ -222,6 +226,8 @@ pub struct Report {
     pub overload_cancel_stages_ms: Vec<StageSummary>,
     /// Every loop that cleared after warmup, as in `timeline`.
     pub all_phases_cleared_latency_ms: Option<LatencySummary>,
+    /// The median over the seconds of their cleared p99, against which a second of a fault counts as slow.
+    pub median_second_p99_ms: Option<f64>,
     pub spreads: Vec<Spread>,
     pub efficiency: BTreeMap<String, EfficiencySlice>,
     /// Attempts that did not commit, by reason.
@@ -242,9 +248,10 @@ impl Report {
         let (Context { workload, options, .. }, measurements) = (context, &run_data.measurements);
         let rates = Rates::new(workload, measurements);
         let latencies = Series::NAMES.into_iter().zip(&measurements.latencies);
-        let evaluate_fault = |(index, fault)| {
-            recovery::evaluate_fault(workload, measurements, fault, run_data.fault_machines.get(index))
-        };
+        let gaps = gaps::find_clearing_gaps(&measurements.cleared_counts, workload.duration_s);
+        let second_count = measurements.seconds.len().min(workload.duration_s.ceil() as usize);
+        let meter = impact::ImpactMeter::new(&measurements.seconds[..second_count], &gaps);
+        let faults = recovery::evaluate_faults(workload, &run_data, &meter);
         let mut all_cleared = Latencies::default();
         measurements.seconds.iter().for_each(|second| all_cleared += second.cleared.clone());
         let mut report = Self {
@@ -263,6 +270,7 @@ impl Report {
                 .filter_map(|(name, latencies)| Some((name, LatencySummary::new(latencies)?)))
                 .collect(),
             all_phases_cleared_latency_ms: LatencySummary::new(&all_cleared),
+            median_second_p99_ms: meter.median_p99_ms,
             stages_ms: stages::summarize_stages(&measurements.stage_samples),
             overload_cancel_stages_ms: stages::summarize_stages(&measurements.overload_cancel_stage_samples),
             spreads: run_data
@@ -272,13 +280,9 @@ impl Report {
                 .collect(),
             efficiency: list_efficiency_slices(workload, &measurements.efficiency),
             reason_counts: measurements.reason_counts.clone(),
-            faults: run_data.faults.iter().enumerate().map(evaluate_fault).collect(),
+            faults,
             overloads: recovery::evaluate_overloads(workload, measurements),
-            clearing_gaps: recovery::find_clearing_gaps(
-                &measurements.clearing_bitmap,
-                workload.duration_s,
-                rates.cleared_per_s,
-            ),
+            clearing_gaps: gaps.iter().copied().filter(ClearingGap::is_long).collect(),
             check: run_data.check,
             book: run_data.book,
             generator: GeneratorSummary {

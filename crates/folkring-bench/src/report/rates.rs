@@ -5,7 +5,6 @@ use std::fmt::{self, Display, Formatter};
 use serde::Serialize;
 
 use crate::measurements::{Counter, Measurements};
-use crate::schedule::WINDOW_US;
 use crate::workload::{Expected, Workload};
 
 /// The relative difference from an `[expected]` rate above which the generator should be investigated.
@@ -30,11 +29,10 @@ pub struct Rates {
 impl Rates {
     pub(crate) fn new(workload: &Workload, measurements: &Measurements) -> Self {
         let to_rate = |count: u64| count as f64 / workload.duration_s;
-        let window_count = (workload.duration_s * 1e6 / WINDOW_US as f64).ceil() as usize;
         let proposal_count: u64 = measurements.seconds.iter().map(|second| second.proposal_count).sum();
         let to_share = |counter: Counter| measurements[counter] as f64 / proposal_count.max(1) as f64;
         Self {
-            cleared_per_s: to_rate(measurements.cleared_windows.iter().take(window_count).sum()),
+            cleared_per_s: measurements.get_cleared_per_s(0.0..workload.duration_s),
             proposals_per_s: to_rate(proposal_count),
             trader_operations_per_s: to_rate(
                 measurements.seconds.iter().map(|second| second.trader_operation_count).sum(),

@@ -1,10 +1,12 @@
-//! Times of recovery from faults and overload bursts, and gaps in clearing.
+//! Times of recovery from faults and overload bursts.
 
 use std::ops::Range;
 
 use serde::Serialize;
 
-use super::{Rates, to_finite};
+use super::gaps::find_clearing_gaps;
+use super::impact::{Impact, ImpactMeter};
+use super::{RunData, to_finite};
 use crate::measurements::{ClearCounts, Measurements};
 use crate::schedule::{WINDOW_US, list_occurrences};
 use crate::workload::{Fault, FaultKind, FaultTarget, Workload};
@@ -14,9 +16,8 @@ const WINDOW_S: f64 = WINDOW_US as f64 / 1e6;
 const RECOVERED_WINDOW_COUNT: usize = 20;
 const RECOVERED_EFFICIENCY: f64 = 0.9;
 const GOODPUT_BASELINE_S: f64 = 60.0;
-const MIN_GAP_MS: f64 = 100.0;
-/// A gap is reported if this many loops would clear during it at the mean rate, which chance does not explain.
-const MIN_GAP_LOOP_COUNT: f64 = 30.0;
+/// The effect of a machine's return is measured for this long, or until the next fault.
+const MAX_RETURN_S: f64 = 20.0;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct FaultResult {
@@ -29,6 +30,9 @@ pub struct FaultResult {
     /// `None` if the run ended before both the recovery and its deadline.
     pub recovery_ms: Option<f64>,
     pub max_recovery_ms: f64,
+    pub during: Impact,
+    /// `None` if the run or the next fault leaves no time after the end.
+    pub after: Option<Impact>,
     /// Why the fault could not be injected or ended.
     pub error: Option<String>,
 }
@@ -41,13 +45,6 @@ pub struct OverloadResult {
     /// The cleared rate in the burst over that of the previous 60 s.
     pub goodput_ratio: Option<f64>,
     pub recovery_ms: Option<f64>,
-}
-
-/// A time in which no generator received the acknowledgement of a loop.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub struct ClearingGap {
-    pub start_s: f64,
-    pub duration_ms: u64,
 }
 
 fn to_window_index(time_s: f64) -> usize {
@@ -68,10 +65,8 @@ pub(crate) fn find_disturbance_start_s(
     measurements: &Measurements,
     times_s: Range<f64>,
 ) -> Option<f64> {
-    let cleared_per_s = Rates::new(workload, measurements).cleared_per_s;
-    let gaps = find_clearing_gaps(&measurements.clearing_bitmap, workload.duration_s, cleared_per_s);
-    let gap = gaps.iter().find(|gap| gap.start_s + gap.duration_ms as f64 / 1e3 > times_s.start);
-    let gap_start_s = gap.map(|gap| gap.start_s).filter(|&start_s| start_s < times_s.end);
+    let gaps = find_clearing_gaps(&measurements.cleared_counts, workload.duration_s);
+    let gap_start_s = gaps.iter().find(|gap| gap.is_long() && gap.overlaps(&times_s)).map(|gap| gap.start_s);
     let end_s = gap_start_s.map_or(times_s.end, |start_s| start_s - WINDOW_S);
     let window_index = (to_window_index(times_s.start)..to_window_index(end_s))
         .find(|&index| !is_window_efficient(measurements, index));
@@ -99,31 +94,39 @@ fn measure_recovery_ms(
     }
 }
 
-pub(super) fn evaluate_fault(
+pub(super) fn evaluate_faults(
     workload: &Workload,
-    measurements: &Measurements,
-    fault: &Fault,
-    machines: Option<&anyhow::Result<Vec<u32>>>,
-) -> FaultResult {
-    FaultResult {
-        kind: fault.kind,
-        target: fault.target,
-        machine_ids: machines.and_then(|result| result.as_ref().ok()).cloned().unwrap_or_default(),
-        start_s: fault.start_s,
-        duration_s: fault.duration_s,
-        recovery_ms: measure_recovery_ms(workload, measurements, fault.get_origin_s(), fault.max_recovery_ms),
-        max_recovery_ms: fault.max_recovery_ms,
-        error: machines.and_then(|result| result.as_ref().err()).map(|error| format!("{error:#}")),
-    }
+    run_data: &RunData,
+    meter: &ImpactMeter,
+) -> Vec<FaultResult> {
+    let evaluate_fault = |(index, fault): (usize, &Fault)| {
+        let machines = run_data.fault_machines.get(index);
+        let next_start_s = run_data.faults.get(index + 1).map_or(workload.duration_s, |next| next.start_s);
+        // A destroyed machine never returns, so all effects until the next fault belong to its loss.
+        let duration_s = if fault.kind == FaultKind::Destroy { MAX_RETURN_S } else { fault.duration_s };
+        let end_s = fault.start_s + duration_s;
+        let after_s = end_s..next_start_s.min(end_s + MAX_RETURN_S);
+        let (origin_s, limit_ms) = (fault.get_origin_s(), fault.max_recovery_ms);
+        FaultResult {
+            kind: fault.kind,
+            target: fault.target,
+            machine_ids: machines.and_then(|result| result.as_ref().ok()).cloned().unwrap_or_default(),
+            start_s: fault.start_s,
+            duration_s: fault.duration_s,
+            recovery_ms: measure_recovery_ms(workload, &run_data.measurements, origin_s, limit_ms),
+            max_recovery_ms: limit_ms,
+            during: meter.measure_impact(fault.start_s..end_s.min(next_start_s)),
+            after: (fault.kind != FaultKind::Destroy && !after_s.is_empty())
+                .then(|| meter.measure_impact(after_s)),
+            error: machines.and_then(|result| result.as_ref().err()).map(|error| format!("{error:#}")),
+        }
+    };
+    run_data.faults.iter().enumerate().map(evaluate_fault).collect()
 }
 
 pub(super) fn evaluate_overloads(workload: &Workload, measurements: &Measurements) -> Vec<OverloadResult> {
-    let get_cleared_rate = |start_s: f64, end_s: f64| {
-        let indexes = to_window_index(start_s)..to_window_index(end_s.min(workload.duration_s));
-        let cleared_count: u64 =
-            indexes.clone().filter_map(|index| measurements.cleared_windows.get(index)).sum();
-        cleared_count as f64 / indexes.len() as f64
-    };
+    let get_cleared_rate =
+        |start_s: f64, end_s: f64| measurements.get_cleared_per_s(start_s..end_s.min(workload.duration_s));
     let limit_ms = workload.pass.max_overload_recovery_ms.unwrap_or(0.0);
     let mut results = Vec::new();
     for burst in workload.bursts.iter().filter(|burst| burst.overload) {
@@ -141,19 +144,4 @@ pub(super) fn evaluate_overloads(workload: &Workload, measurements: &Measurement
         }
     }
     results
-}
-
-pub(super) fn find_clearing_gaps(bitmap: &[u64], duration_s: f64, cleared_per_s: f64) -> Vec<ClearingGap> {
-    let end_ms = (duration_s * 1e3) as u64;
-    let threshold_ms = (MIN_GAP_LOOP_COUNT * 1e3 / cleared_per_s).max(MIN_GAP_MS).min(end_ms as f64);
-    let has_cleared = |time_ms: &u64| {
-        bitmap.get(*time_ms as usize / 64).is_some_and(|word| word >> (time_ms % 64) & 1 == 1)
-    };
-    let mut start_ms = 0;
-    let gaps = (0..end_ms).filter(has_cleared).chain([end_ms]).map(|time_ms| {
-        let gap = ClearingGap { start_s: start_ms as f64 / 1e3, duration_ms: time_ms - start_ms };
-        start_ms = time_ms + 1;
-        gap
-    });
-    gaps.filter(|gap| gap.duration_ms as f64 >= threshold_ms).collect()
 }

@@ -92,6 +92,7 @@ impl Report {
             build_stage_table("stage of cleared (ms)", &self.stages_ms),
             build_stage_table("stage of overload_cancel (ms)", &self.overload_cancel_stages_ms),
             self.build_fault_table(),
+            self.build_impact_table(),
             self.build_overload_table(),
             Table::new(["clearing gap at (s)", "length (ms)"], gaps),
             self.build_role_table(),
@@ -128,6 +129,32 @@ impl Report {
             ]
         });
         Table::new(["fault", "start (s)", "recovery (ms)", "limit (ms)"], faults)
+    }
+
+    fn build_impact_table(&self) -> Table {
+        let rows = self.faults.iter().flat_map(|fault| {
+            let name = format!("{} of {}", format_keyword(fault.kind), format_keyword(fault.target));
+            let after = fault
+                .after
+                .as_ref()
+                .map(|impact| ("  after it".to_owned(), fault.start_s + fault.duration_s, impact));
+            std::iter::once((name, fault.start_s, &fault.during)).chain(after)
+        });
+        let rows = rows.map(|(name, start_s, impact)| {
+            [
+                name,
+                format_number(start_s),
+                impact.gap_ms.to_string(),
+                format_number(impact.worst_p99_ms),
+                impact.slow_second_count.to_string(),
+                impact.failed_attempt_count.to_string(),
+                impact.refused_attempt_count.to_string(),
+            ]
+        });
+        let title = format!("impact (median second's p99: {} ms)", format_number(self.median_second_p99_ms));
+        let header =
+            [&title, "from (s)", "gap (ms)", "worst p99 (ms)", "slow seconds", "failed attempts", "refused"];
+        Table::new(header, rows)
     }
 
     fn build_overload_table(&self) -> Table {

@@ -108,6 +108,17 @@ fn verify_outage_of_two_seconds(retry_overrides: &[&str], expected_recoveries_ms
 }
 
 #[test]
+fn outage_that_retries_hide_from_the_recovery_time_has_an_impact() {
+    let overrides = ["duration_s=6", PAUSE, "herding.proposal_share=0", "hot_set.zipf_exponent=0"];
+    let report = run_with_outage(&overrides, 1.0..1.06, Some(tempfile::NamedTempFile::new().unwrap().path()));
+    let (during, after) = (&report.faults[0].during, report.faults[0].after.as_ref().unwrap());
+    assert_eq!(report.faults[0].recovery_ms, Some(0.0), "{report}");
+    assert!((60..70).contains(&during.gap_ms) && during.worst_p99_ms > Some(50.0), "{report}");
+    assert!(during.refused_attempt_count > 100 && during.slow_second_count == 1, "{report}");
+    assert_eq!((after.gap_ms, after.slow_second_count, after.failed_attempt_count), (0, 0, 0), "{report}");
+}
+
+#[test]
 fn attempt_rate_does_not_grow_while_outcomes_stay_unknown() {
     let (clock, attempt_counts) = (Clock::start_virtual(), Arc::new(Mutex::new([0_u32; 20])));
     let (outage_start_us, system_clock, counts) =
