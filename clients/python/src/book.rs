@@ -99,6 +99,10 @@ impl Replica {
         self.query_book(python, |book| book.revision().0)
     }
 
+    fn get_lag_ms(&self) -> PyResult<f64> {
+        Ok(self.0.get()?.lag().as_secs_f64() * 1e3)
+    }
+
     fn count_offers(&self, python: Python<'_>) -> PyResult<usize> {
         self.query_book(python, BookReplica::len)
     }

@@ -1,11 +1,14 @@
 """Ranked replica queries and the bound loop search."""
 
 import asyncio
+import os
+import signal
+import time
 
 import pytest
 from test_client import build_ring
 
-from folkring import AsyncClient, Cancel, Client, Leg, Post, Proposal, Want
+from folkring import AsyncClient, Cancel, Client, FolkringError, Leg, Post, Proposal, Want
 
 
 def test_limit_returns_the_best_rates_first(client: Client) -> None:
@@ -65,3 +68,27 @@ def test_goods_limit_the_book_the_snapshot_and_the_feed(client: Client) -> None:
     assert next(changes).give_good == 3
     with pytest.raises(ValueError, match="goods is empty"):
         client.open_book(goods=[])
+
+
+def test_successful_write_has_no_reason(client: Client) -> None:
+    offer = client.write(build_ring(1)[0])
+    assert not offer.reason
+    assert client.write(Cancel(member_id=999, offer_id=offer.get_offer().offer_id)).reason
+
+
+def test_book_reports_its_lag_and_raises_beyond_the_request_timeout(
+    client: Client, gateway_pids: list[int]
+) -> None:
+    book = Client.connect(request_timeout_s=3).open_book()
+    book.wait_for_revision(client.write(build_ring(1)[0]).revision)
+    assert 0 <= book.lag_ms <= 3000
+    try:
+        for pid in gateway_pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(3.2)
+        assert book.lag_ms > 3000
+        with pytest.raises(FolkringError):
+            book.list_offers()
+    finally:
+        for pid in gateway_pids:
+            os.kill(pid, signal.SIGCONT)

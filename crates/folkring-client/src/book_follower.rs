@@ -4,33 +4,41 @@
 //! A download that outlasts its revision has parts of later ones. A change states the offer's new values, so applying the
 //! feed from the oldest part's revision to the newest part's gives the exact book.
 
-use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::time::Duration;
 
 use folkring_api::columns::{decode_changes, decode_offers};
 use folkring_api::v1::{self, Reason};
 use folkring_book::{OfferChange, Revision};
 use futures::TryStreamExt;
 use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
 
-use crate::replica::{BookReplica, GoodsFilter, ReplicaOffer};
-use crate::{Client, Error, Feed, Result};
+use crate::replica::BookReplica;
+use crate::request_id::estimate_cluster_time_ms;
+use crate::{Client, Error, Feed, LocalTime, Result};
 
 const UPDATE_QUEUE_LENGTH: usize = 256;
 /// Beyond this the feed is left unread during the download, and resumes by revision afterwards.
 const MAX_BUFFERED_FEED_BYTES: usize = 256 << 20;
+/// If no frame has shown the replica to be complete for this long, a read of the revision does.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause before a download with a token that was denied, and may have been replaced since.
+const DENIAL_BACKOFF: Duration = Duration::from_secs(1);
 
 pub enum BookUpdate {
     /// Replaces the replica. Always the first update.
     Snapshot(Box<BookReplica>),
-    /// The arguments of [`BookReplica::apply_frame`].
-    Frame { changes: Vec<OfferChange>, last_revision: Revision },
+    /// The arguments of [`BookReplica::apply_frame`]. The replica then has every write acknowledged before `complete_at`.
+    Frame { changes: Vec<OfferChange>, last_revision: Revision, complete_at: Option<LocalTime> },
+    /// The feed position has expired, or precedes a restore that may have undone changes. Do not use the replica until the
+    /// next snapshot.
+    Invalidated,
 }
 
 impl Client {
-    /// Returns the updates for a replica that the caller owns; [`LiveBook`] applies them by itself.
+    /// Returns the updates for a replica that the caller owns; [`crate::LiveBook`] applies them by itself.
+    /// [`crate::BookFreshness`] tells whether the replica may be used.
     /// An error reports an interruption longer than the request timeout, or downloads of which one part outlasts its revision.
-    /// Updates continue if it is transient.
+    /// Updates continue if it is transient or `UNAUTHENTICATED`, because the token can be replaced.
     pub fn follow_book(&self) -> mpsc::Receiver<Result<BookUpdate>> {
         self.follow_book_for_goods(Vec::new())
     }
@@ -46,9 +54,15 @@ impl Client {
                     Err(error) = forward_updates(&client, &goods, &sender, &mut progress) => error,
                     () = sender.closed() => return,
                 };
-                if let Some(error) = progress.select_reported_error(error)
-                    && (sender.send(Err(error.clone())).await.is_err() || !error.is_transient())
-                {
+                if progress.attempt_count == 0 {
+                    let _ = sender.send(Ok(BookUpdate::Invalidated)).await;
+                }
+                let Some(error) = progress.select_reported_error(error) else { continue };
+                let _ = sender.send(Err(error.clone())).await;
+                if error.reason == Reason::Unauthenticated {
+                    progress = DownloadProgress::default();
+                    tokio::time::sleep(DENIAL_BACKOFF).await;
+                } else if !error.is_transient() {
                     return;
                 }
             }
@@ -121,33 +135,97 @@ async fn forward_updates(
     let mut feed = client.follow_feed(None).with_goods(goods.to_vec());
     progress.attempt_count += 1;
     let report_outdated_replica = async {
-        let timeout = std::time::Duration::from_micros(client.pool.policy.request_timeout_us);
+        let timeout = Duration::from_micros(client.pool.policy.request_timeout_us);
         tokio::time::sleep(timeout).await;
         let message =
             format!("the feed's position has expired, and no new snapshot has arrived within {timeout:.1?}");
         let _ = sender.send(Err(Error::new(Reason::Unavailable, message))).await;
         std::future::pending().await
     };
-    let (book, mut buffered_frames) = tokio::select! {
+    let (book, buffered_frames) = tokio::select! {
         result = bootstrap_replica(client, goods, &mut feed) => result?,
         never = report_outdated_replica, if progress.has_snapshot => never,
     };
     *progress = DownloadProgress { has_snapshot: true, attempt_count: 0 };
+    let position = watch::Sender::new(SentPosition { revision: book.revision(), complete_at: None });
     let _ = sender.send(Ok(BookUpdate::Snapshot(Box::new(book)))).await;
+    tokio::select! {
+        result = forward_frames(feed, buffered_frames, sender, &position) => result,
+        error = confirm_revisions(client, sender, &position) => Err(error),
+    }
+}
+
+/// The state of a replica that has applied every update sent so far.
+struct SentPosition {
+    revision: Revision,
+    complete_at: Option<LocalTime>,
+}
+
+async fn send_frame(
+    sender: &mpsc::Sender<Result<BookUpdate>>,
+    position: &watch::Sender<SentPosition>,
+    (changes, last_revision): (Vec<OfferChange>, Revision),
+    complete_at: Option<LocalTime>,
+) {
+    let _ = sender.send(Ok(BookUpdate::Frame { changes, last_revision, complete_at })).await;
+    position.send_modify(|position| {
+        position.revision = position.revision.max(last_revision);
+        position.complete_at =
+            position.complete_at.map(|time| time.select_later(complete_at)).or(complete_at);
+    });
+}
+
+/// A frame without changes has no time, so an idle or late feed is compared with the cluster's revision.
+async fn confirm_revisions(
+    client: &Client,
+    sender: &mpsc::Sender<Result<BookUpdate>>,
+    position: &watch::Sender<SentPosition>,
+) -> Error {
+    loop {
+        let lag = position.borrow().complete_at.map_or(CONFIRMATION_INTERVAL, LocalTime::elapsed);
+        if lag < CONFIRMATION_INTERVAL {
+            tokio::time::sleep(CONFIRMATION_INTERVAL - lag).await;
+            continue;
+        }
+        let (started_at, sent_revision) = (LocalTime::now(), position.borrow().revision);
+        let Ok(revision) = client.get_revision().await.map(Revision) else {
+            tokio::time::sleep(CONFIRMATION_INTERVAL).await;
+            continue;
+        };
+        if revision < sent_revision {
+            let message = format!("the cluster has returned from revision {sent_revision} to {revision}");
+            return Error::new(Reason::RevisionExpired, message);
+        }
+        let _ = position.subscribe().wait_for(|position| position.revision >= revision).await;
+        send_frame(sender, position, (Vec::new(), revision), Some(started_at)).await;
+    }
+}
+
+/// Returns `None` for a frame without a commit time.
+fn convert_commit_time(frame: &v1::FeedFrame) -> Option<LocalTime> {
+    let age_ms = estimate_cluster_time_ms()?.saturating_sub(frame.committed_at_ms);
+    LocalTime::from_age(Duration::from_millis(age_ms)).filter(|_| frame.committed_at_ms > 0)
+}
+
+async fn forward_frames(
+    mut feed: Feed,
+    mut buffered_frames: std::vec::IntoIter<v1::FeedFrame>,
+    sender: &mpsc::Sender<Result<BookUpdate>>,
+    position: &watch::Sender<SentPosition>,
+) -> Result<()> {
     loop {
         let frame = match buffered_frames.next() {
             Some(frame) => Ok(frame),
             None => feed.next_frame().await,
         };
-        let update = match frame {
-            Ok(frame) => Ok(BookUpdate::Frame {
-                changes: decode_changes(&frame.columns)?,
-                last_revision: Revision(frame.last_revision),
-            }),
-            Err(error) if error.is_transient() => Err(error),
+        match frame {
+            Ok(frame) => {
+                let changes = (decode_changes(&frame.columns)?, Revision(frame.last_revision));
+                send_frame(sender, position, changes, convert_commit_time(&frame)).await;
+            }
+            Err(error) if error.is_transient() => drop(sender.send(Err(error)).await),
             Err(error) => return Err(error),
-        };
-        let _ = sender.send(update).await;
+        }
     }
 }
 
@@ -179,77 +257,6 @@ async fn bootstrap_replica(
         book.apply_frame(&decode_changes(&frame.columns)?, Revision(frame.last_revision));
     }
     Ok((book, frames))
-}
-
-/// A replica that a background task keeps current until this value is dropped.
-pub struct LiveBook {
-    replica: Arc<RwLock<BookReplica>>,
-    /// The replica's revision, or the error that interrupted the updates. `None` before the first snapshot.
-    status: watch::Receiver<Option<Result<Revision>>>,
-    _task: JoinSet<()>,
-}
-
-impl LiveBook {
-    /// Returns when the replica contains every write acknowledged before the call.
-    pub async fn open(client: &Client) -> Result<Self> {
-        Self::open_for_goods(client, Vec::new()).await
-    }
-
-    /// Like [`Self::open`], for the offers that give one of `goods`. An empty list selects all offers.
-    pub async fn open_for_goods(client: &Client, goods: Vec<u32>) -> Result<Self> {
-        let replica = Arc::new(RwLock::new(BookReplica::default()));
-        let (status_sender, status) = watch::channel(None);
-        let (mut updates, shared_replica) = (client.follow_book_for_goods(goods), replica.clone());
-        let mut task = JoinSet::new();
-        task.spawn(async move {
-            while let Some(update) = updates.recv().await {
-                status_sender.send_replace(Some(update.map(|update| apply_update(&shared_replica, update))));
-            }
-        });
-        let book = Self { replica, status, _task: task };
-        book.wait_for_revision(Revision(client.get_revision().await?)).await?;
-        Ok(book)
-    }
-
-    /// Locks the replica at one revision; updates wait for the guard. Fails while updates are interrupted.
-    pub fn read(&self) -> Result<RwLockReadGuard<'_, BookReplica>> {
-        self.status.borrow().clone().transpose()?;
-        Ok(self.replica.read().expect("the update task does not panic"))
-    }
-
-    /// Copies up to `max_count` offers from [`BookReplica::pop_changed_offer`].
-    pub fn take_changed_offers(&self, max_count: usize) -> Result<Vec<ReplicaOffer>> {
-        self.status.borrow().clone().transpose()?;
-        let mut replica = self.replica.write().expect("the update task does not panic");
-        Ok(std::iter::from_fn(|| replica.pop_changed_offer().cloned()).take(max_count).collect())
-    }
-
-    /// Copies up to `limit` offers from [`BookReplica::list_best_offers`].
-    pub fn list_best_offers(&self, filter: GoodsFilter, limit: usize) -> Result<Vec<ReplicaOffer>> {
-        self.status.borrow().clone().transpose()?;
-        let mut replica = self.replica.write().expect("the update task does not panic");
-        Ok(replica.list_best_offers(filter).take(limit).cloned().collect())
-    }
-
-    /// Waits until the replica has reached `revision`, and returns its revision then.
-    pub async fn wait_for_revision(&self, revision: Revision) -> Result<Revision> {
-        let is_ready = |status: &Result<Revision>| !status.as_ref().is_ok_and(|current| *current < revision);
-        let mut status = self.status.clone();
-        let status = status.wait_for(|status| status.as_ref().is_some_and(is_ready)).await;
-        status
-            .ok()
-            .and_then(|status| status.clone())
-            .unwrap_or_else(|| Err(Error::new(Reason::Unavailable, "the runtime has shut down")))
-    }
-}
-
-fn apply_update(replica: &RwLock<BookReplica>, update: BookUpdate) -> Revision {
-    let mut replica = replica.write().expect("the update task does not panic");
-    match update {
-        BookUpdate::Snapshot(book) => *replica = *book,
-        BookUpdate::Frame { changes, last_revision } => replica.apply_frame(&changes, last_revision),
-    }
-    replica.revision()
 }
 
 #[test]

@@ -58,15 +58,17 @@ pub(crate) fn record_cluster_time(list: &v1::GatewayList) {
     clock.record_sample(time_ms as i64, read_local_times(*origin));
 }
 
+/// In Unix milliseconds. `None` until a client of this process has connected.
+pub(crate) fn estimate_cluster_time_ms() -> Option<u64> {
+    CLUSTER_CLOCK.get().map(|(origin, clock)| clock.estimate_time_ms(read_local_times(*origin)) as u64)
+}
+
 /// Returns a new UUIDv7. Call it after connecting, so that the id has the cluster's time.
 pub fn generate_request_id() -> String {
-    let time_ms = match CLUSTER_CLOCK.get() {
-        Some((origin, clock)) => clock.estimate_time_ms(read_local_times(*origin)),
-        None => read_wall_clock_ms(),
-    };
+    let time_ms = estimate_cluster_time_ms().unwrap_or_else(|| read_wall_clock_ms() as u64);
     let mut random_bytes = [0; 10];
     SysRng.try_fill_bytes(&mut random_bytes).expect("the operating system provides random bytes");
-    uuid::Builder::from_unix_timestamp_millis(time_ms as u64, &random_bytes).into_uuid().to_string()
+    uuid::Builder::from_unix_timestamp_millis(time_ms, &random_bytes).into_uuid().to_string()
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use folkring_book::{Leg, OfferId, Revision};
 use folkring_client::v1::Reason;
-use folkring_client::{BookUpdate, Client, Error, Result};
+use folkring_client::{BookFreshness, BookUpdate, Client, Error, Result};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
@@ -32,7 +32,8 @@ pub struct LoopFinder {
 struct FinderState {
     live: LiveSolver,
     updates: mpsc::Receiver<Result<BookUpdate>>,
-    /// Precedes `updates`. A permanent error stays here.
+    freshness: BookFreshness,
+    /// Precedes `updates`.
     next_update: Option<Result<BookUpdate>>,
     outcomes: mpsc::UnboundedReceiver<(Vec<OfferId>, LoopOutcome)>,
     /// Reads the revision that the replica must reach after the feed has stalled. It outlasts a cancelled call.
@@ -50,6 +51,7 @@ impl LoopFinder {
         let (sender, outcomes) = mpsc::unbounded_channel();
         let state = FinderState {
             live: LiveSolver::new(Revision(client.get_revision().await?)),
+            freshness: BookFreshness::new(client),
             updates: client.follow_book(),
             next_update: None,
             outcomes,
@@ -69,7 +71,7 @@ impl LoopFinder {
     /// Waits for loops and returns up to `max_count`. No later loop has one of their offers until
     /// [`Self::release_loop`]. The result is empty only if `stop` applies to a book with every write that was acknowledged
     /// before the call. With [`StopCondition::Idle`], an outage or a search that reaches its step limit is an error.
-    /// Safe to cancel.
+    /// The call waits while the replica is [not fresh](BookFreshness::check_replica). Safe to cancel.
     pub async fn find_loops(&self, max_count: NonZeroUsize, stop: StopCondition) -> Result<Vec<Vec<Leg>>> {
         let mut state = self.state.clone().lock_owned().await;
         // A full queue has stopped the feed, at a revision that may be arbitrarily old. So may be the result of an earlier
@@ -97,7 +99,7 @@ impl LoopFinder {
                     Revision(result.map_err(|error| Error::new(Reason::Unavailable, error))??);
                 continue;
             }
-            if !state.loops.is_empty() && state.live.has_reached_start() {
+            if !state.loops.is_empty() && state.can_use_book() {
                 break;
             }
             if state.is_idle {
@@ -105,7 +107,7 @@ impl LoopFinder {
                     if !std::mem::replace(&mut has_read_revision, true) {
                         state.live.start_revision = Revision(self.client.get_revision().await?);
                     }
-                    if state.live.is_current() {
+                    if state.can_use_book() && state.live.is_current() {
                         if state.live.solver.truncated_search_count() == 0 {
                             break;
                         }
@@ -140,6 +142,10 @@ async fn read_revision(client: Client) -> Result<u64> {
 }
 
 impl FinderState {
+    fn can_use_book(&self) -> bool {
+        self.live.has_reached_start() && self.freshness.check_replica().is_ok()
+    }
+
     /// Returns within about one round, so that a cancelled call stops searching.
     fn search_batch(&mut self, max_count: usize) -> Result<()> {
         let started_at = Instant::now();
@@ -148,7 +154,7 @@ impl FinderState {
             loop_count >= max_count || started_at.elapsed() >= duration
         };
         self.apply_changes()?;
-        self.is_idle = !self.live.has_reached_start();
+        self.is_idle = !self.can_use_book();
         self.release_outdated_loops();
         if self.is_idle || !self.loops.is_empty() {
             return Ok(());
@@ -203,14 +209,13 @@ impl FinderState {
 
     fn apply_changes(&mut self) -> Result<()> {
         for _ in 0..=self.updates.len() {
-            match self.next_update.take().or_else(|| self.updates.try_recv().ok()) {
-                Some(Ok(update)) => self.live.apply_update(update),
-                Some(Err(error)) if !error.is_transient() => {
-                    self.next_update = Some(Err(error.clone()));
-                    return Err(error);
-                }
-                _ => {}
+            if let Some(update) = self.next_update.take().or_else(|| self.updates.try_recv().ok()) {
+                self.freshness.handle_update(&update);
+                update.into_iter().for_each(|update| self.live.apply_update(update));
             }
+        }
+        if let Some(error) = self.freshness.error().filter(|error| !error.is_transient()) {
+            return Err(error.clone());
         }
         while let Ok((offer_ids, outcome)) = self.outcomes.try_recv() {
             self.live.record_outcome(offer_ids, outcome);

@@ -38,7 +38,7 @@ pub(crate) fn create_thread_pool(thread_count: NonZeroUsize) -> Result<rayon::Th
 
 pub(crate) struct LiveSolver {
     pub solver: Solver,
-    /// False until the first snapshot.
+    /// False until the first snapshot, and while an invalidated replica is being replaced.
     pub has_book: bool,
     /// A gateway's feed may lag, and a loop among the offers acknowledged up to this revision must be found.
     pub start_revision: Revision,
@@ -59,7 +59,10 @@ impl LiveSolver {
                 self.solver.replace_book(*book, rand::random());
                 self.has_book = true;
             }
-            BookUpdate::Frame { changes, last_revision } => self.solver.apply_frame(&changes, last_revision),
+            BookUpdate::Frame { changes, last_revision, .. } => {
+                self.solver.apply_frame(&changes, last_revision)
+            }
+            BookUpdate::Invalidated => self.has_book = false,
         }
     }
 

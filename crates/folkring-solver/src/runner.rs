@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use folkring_book::{Leg, Revision};
 use folkring_client::v1::{self, Outcome, Reason};
-use folkring_client::{BookUpdate, Client, Error, Operation, Result, generate_request_id};
+use folkring_client::{BookFreshness, BookUpdate, Client, Error, Operation, Result, generate_request_id};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -69,6 +69,7 @@ impl Default for SolverReport {
 struct Runner {
     client: Client,
     live: LiveSolver,
+    freshness: BookFreshness,
     proposals: FuturesUnordered<BoxFuture<'static, (Vec<Leg>, v1::WriteResult)>>,
     report: SolverReport,
 }
@@ -112,7 +113,8 @@ pub async fn run_solver_with_shutdown(
 
 impl Runner {
     fn new(client: Client, live: LiveSolver) -> Self {
-        Self { client, live, proposals: FuturesUnordered::new(), report: SolverReport::default() }
+        let freshness = BookFreshness::new(&client);
+        Self { client, live, freshness, proposals: FuturesUnordered::new(), report: SolverReport::default() }
     }
 
     async fn run(
@@ -127,11 +129,12 @@ impl Runner {
                 updates.try_recv().map_or(Ok(()), |update| self.handle_update(update, stop))?;
             }
             self.live.release_offers();
-            self.report.has_book = self.live.has_book;
-            let is_idle = self.search_loops(|| !updates.is_empty());
+            self.report.has_book |= self.live.has_book;
+            let is_fresh = self.freshness.check_replica().is_ok();
+            let is_idle = !is_fresh || self.search_loops(|| !updates.is_empty());
             self.report.open_offer_count = self.live.solver.book().len();
             self.report.revision = self.live.solver.book().revision().0;
-            let has_sweep_ended = is_idle && self.proposals.is_empty() && self.live.is_current();
+            let has_sweep_ended = is_fresh && is_idle && self.proposals.is_empty() && self.live.is_current();
             self.report.truncated_search_count = match has_sweep_ended {
                 true => self.live.solver.truncated_search_count(),
                 false => self.report.open_offer_count.max(1) as u64,
@@ -169,6 +172,7 @@ impl Runner {
     }
 
     fn handle_update(&mut self, update: Result<BookUpdate>, stop: StopCondition) -> Result<()> {
+        self.freshness.handle_update(&update);
         match update {
             Ok(update) => self.live.apply_update(update),
             Err(error) if error.is_transient() && stop == StopCondition::Never => {}

@@ -7,7 +7,11 @@ from ._native import BookOffer, Replica
 
 
 class _BookQueries:
-    """Each query sees one revision. During an outage longer than the request timeout, queries raise."""
+    """Each query sees one revision.
+
+    Queries raise `FolkringError` while `lag_ms` exceeds the request timeout, and while the book is
+    downloaded again.
+    """
 
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
@@ -18,6 +22,11 @@ class _BookQueries:
     @property
     def revision(self) -> int:
         return self._replica.get_revision()
+
+    @property
+    def lag_ms(self) -> float:
+        """The book has every write that was acknowledged longer ago. Available while queries raise."""
+        return self._replica.get_lag_ms()
 
     def get_offer(self, offer_id: int) -> BookOffer | None:
         """Return the offer if it is open."""

@@ -5,6 +5,7 @@ from enum import StrEnum
 from typing import Literal, Self
 
 from msgspec import Struct
+from msgspec.structs import force_setattr
 
 from ._errors import RefusedError, RejectedError, UnknownOutcomeError
 
@@ -83,7 +84,10 @@ class Receipt(Struct, frozen=True):
 
 
 class WriteResult(Struct, frozen=True):
-    """After a rejection, `current_version` and `remaining_quantity` describe the offer of `leg_index`."""
+    """`reason` is empty after a success.
+
+    After a rejection, `current_version` and `remaining_quantity` describe the offer of `leg_index`.
+    """
 
     outcome: Outcome
     reason: str
@@ -96,6 +100,10 @@ class WriteResult(Struct, frozen=True):
     remaining_quantity: int | None = None
     conflicting_revision: int | None = None
     conflicting_offer_id: int | None = None
+
+    def __post_init__(self) -> None:
+        if self.reason == "REASON_UNSPECIFIED":
+            force_setattr(self, "reason", "")
 
     def raise_for_outcome(self) -> Self:
         """Return self if the outcome is COMMITTED or VALID; otherwise raise the outcome's exception."""

@@ -13,6 +13,8 @@ use serde_json::json;
 
 use crate::support::*;
 
+mod freshness;
+
 async fn wait_for_book(book: &LiveBook, is_available: bool) {
     let wait = async {
         while book.read().is_ok() != is_available {
@@ -160,16 +162,9 @@ async fn finder_returns_no_cancelled_offer_after_a_cancelled_call_and_a_pause() 
     assert_finder_omits_an_offer_cancelled_during_a_pause(true).await;
 }
 
-#[tokio::test]
-async fn follower_reports_a_new_download_that_exceeds_the_request_timeout() {
-    let cluster = start_cluster(&["revision_retention_ms=200", "sequencer_segment_bytes=1000000"]);
-    let api = Api::for_gateway(&cluster, 0);
-    let mut options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
-    options.retry.request_timeout_us = 0;
-    let mut updates = Client::connect(options).await.unwrap().follow_book();
-    while updates.recv().await.unwrap().is_err() {}
-
-    // These calls block the runtime's only thread until neither the log nor a gateway has the follower's position.
+/// Blocks the runtime's only thread until neither the log nor a gateway has an earlier position.
+fn expire_feed_positions(cluster: &LocalCluster) {
+    let api = Api::for_gateway(cluster, 0);
     let restart_machines = || {
         cluster.inject_fault(&[0, 1, 2], Fault::Kill).unwrap();
         cluster.recover_machines(&[0, 1, 2]).unwrap();
@@ -181,7 +176,7 @@ async fn follower_reports_a_new_download_that_exceeds_the_request_timeout() {
         || drop(api.post("/v1/offers", create_post(json!({ "wants": vec![&want; 1024] }))));
     (0..50).for_each(|_| post_large_offer());
     restart_machines();
-    for gateway in (0..3).map(|index| Api::for_gateway(&cluster, index)) {
+    for gateway in (0..3).map(|index| Api::for_gateway(cluster, index)) {
         wait_until(|| {
             post_large_offer();
             gateway
@@ -190,6 +185,18 @@ async fn follower_reports_a_new_download_that_exceeds_the_request_timeout() {
                 .is_ok_and(|response| response.status() == 410)
         });
     }
+}
+
+#[tokio::test]
+async fn follower_reports_a_new_download_that_exceeds_the_request_timeout() {
+    let cluster = start_cluster(&["revision_retention_ms=200", "sequencer_segment_bytes=1000000"]);
+    let api = Api::for_gateway(&cluster, 0);
+    let mut options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
+    options.retry.request_timeout_us = 0;
+    let mut updates = Client::connect(options).await.unwrap().follow_book();
+    while updates.recv().await.unwrap().is_err() {}
+
+    expire_feed_positions(&cluster);
     loop {
         match updates.recv().await.unwrap() {
             Err(error) if error.message.contains("no new snapshot") => break assert!(error.is_transient()),
