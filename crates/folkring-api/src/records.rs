@@ -68,6 +68,7 @@ impl From<&Offer> for v1::Offer {
             expires_at: offer.expires_at.map(Timestamp::from_unix_ms),
             client_reference: offer.client_reference.as_str().to_owned(),
             status: encode_status(offer.status),
+            offer_key: None,
         }
     }
 }
@@ -111,6 +112,7 @@ impl From<&OfferChange> for v1::OfferChange {
                     expires_at: offer.expires_at,
                     client_reference: Some(offer.client_reference),
                     status: offer.status,
+                    offer_key: offer.offer_key,
                 }
             }
             OfferChange::Progress { offer_id, version, filled_quantity, status } => Self {
@@ -168,6 +170,7 @@ impl From<&MemberFill> for v1::FillRecord {
             proposal_id: record.proposal_id.as_ref().map(ToString::to_string).unwrap_or_default(),
             committed_at: Some(Timestamp::from_unix_ms(record.committed_at)),
             client_reference: String::new(),
+            offer_key: None,
             offer_id,
             version,
             member_id,

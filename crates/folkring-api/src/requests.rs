@@ -63,7 +63,7 @@ pub fn encode_write(request_id: &RequestId, operation: &Operation) -> Write {
             Write::Fill(v1::FillOfferRequest { request_id, member_id, offer_id, quantity })
         }
         Operation::Cancel { member_id: MemberId(member_id), offer_id: OfferId(offer_id) } => {
-            Write::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id })
+            Write::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id, allow_reopen: false })
         }
         Operation::CancelAll { member_id: MemberId(member_id) } => {
             Write::CancelAll(v1::CancelAllOffersRequest { request_id, member_id })
@@ -112,7 +112,10 @@ pub fn decode_write(write: Write) -> Result<(RequestId, Operation), ConversionEr
             request_id,
             Operation::Fill { member_id: MemberId(member_id), offer_id: OfferId(offer_id), quantity },
         ),
-        Write::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id }) => {
+        Write::Put(_) | Write::Cancel(v1::CancelOfferRequest { allow_reopen: true, .. }) => {
+            return Err(ConversionError("this server has no keyed offers".to_owned()));
+        }
+        Write::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id, allow_reopen: false }) => {
             (request_id, Operation::Cancel { member_id: MemberId(member_id), offer_id: OfferId(offer_id) })
         }
         Write::CancelAll(v1::CancelAllOffersRequest { request_id, member_id }) => {

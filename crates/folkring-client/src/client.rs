@@ -199,6 +199,7 @@ pub(crate) fn is_cancel(operation: &Operation) -> bool {
 pub(crate) fn get_request_id(operation: &mut Operation) -> &mut String {
     match operation {
         Operation::Post(request) => &mut request.request_id,
+        Operation::Put(request) => &mut request.request_id,
         Operation::Edit(request) => &mut request.request_id,
         Operation::Fill(request) => &mut request.request_id,
         Operation::Cancel(request) => &mut request.request_id,

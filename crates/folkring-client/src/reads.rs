@@ -123,6 +123,18 @@ impl Client {
         }
     }
 
+    /// Reads the latest offer of a member's key, open or closed. `None` means that no put has created the key.
+    pub async fn get_offer_by_key(&self, member_id: u64, offer_key: &str) -> Result<Option<v1::KeyedOffer>> {
+        let request = v1::GetOfferByKeyRequest { member_id, offer_key: offer_key.to_owned() };
+        match self
+            .call_with_retry(request, |mut stub, request| async move { stub.get_offer_by_key(request).await })
+            .await
+        {
+            Err(error) if error.reason == Reason::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// The whole cluster's counters: for the caller's fleet, or for every fleet to an admin or a monitor.
     pub async fn get_fleet_statistics(&self) -> Result<v1::FleetStatisticsList> {
         let request = v1::GetFleetStatisticsRequest { whole_cluster: true };

@@ -148,7 +148,7 @@ fn create_write_route<T: DeserializeOwned + Send + 'static>(
                 apply_path_id(&uri, "offer_id", offer_id)?
             }
             Operation::CancelAll(request) => apply_path_id(&uri, "member_id", &mut request.member_id)?,
-            Operation::Post(_) | Operation::Propose(_) => {}
+            Operation::Post(_) | Operation::Put(_) | Operation::Propose(_) => {}
         }
         check_required_ids(&operation, &body)?;
         let (result, stage_times) = service.submit_write(&caller, operation).await?;

@@ -126,7 +126,7 @@ fn read_class_and_tag(mut write: &[u8]) -> ApiResult<(WriteClass, u64)> {
                 tag = decode_varint(&mut write)?;
                 continue;
             }
-            2..=4 => class = WriteClass::TraderWrite,
+            2..=4 | 8 => class = WriteClass::TraderWrite,
             5 | 6 => class = WriteClass::Cancel,
             7 => class = WriteClass::Proposal,
             _ => {}

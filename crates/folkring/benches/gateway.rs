@@ -95,6 +95,7 @@ impl Benchmark {
                 request_id: generate_request_id(),
                 member_id,
                 offer_id,
+                allow_reopen: false,
             })
         };
         self.stream_writes([16_384, 256, 8], Outcome::Committed, create_cancel).await;

@@ -64,17 +64,18 @@ pub fn format_offers(offers: &[v1::Offer]) -> String {
     let rows = offers.iter().map(|offer| {
         let v1::Offer { offer_id, version, member_id, give_good, quantity, filled_quantity, .. } = offer;
         format!(
-            "{offer_id}\t{version}\t{}\t{member_id}\t{give_good}\t{quantity}\t{filled_quantity}\t{}\t{}\t{}\t{}\t{}",
+            "{offer_id}\t{version}\t{}\t{member_id}\t{give_good}\t{quantity}\t{filled_quantity}\t{}\t{}\t{}\t{}\t{}\t{}",
             offer.status().as_str_name(),
             format_wants(&offer.wants),
             offer.lot_size,
             offer.minimum_fill,
             format_timestamp(offer.expires_at),
-            offer.client_reference.escape_debug()
+            offer.client_reference.escape_debug(),
+            offer.offer_key().escape_debug()
         )
     });
     format_table(
-        "OFFER\tVERSION\tSTATUS\tMEMBER\tGOOD\tQUANTITY\tFILLED\tWANTS\tLOT\tMINIMUM\tEXPIRES\tREFERENCE",
+        "OFFER\tVERSION\tSTATUS\tMEMBER\tGOOD\tQUANTITY\tFILLED\tWANTS\tLOT\tMINIMUM\tEXPIRES\tREFERENCE\tKEY",
         rows,
     )
 }
@@ -124,7 +125,9 @@ pub fn print_write_result(globals: &Globals, result: &v1::WriteResult, id_option
     let is_success = matches!(result.outcome(), Outcome::Committed | Outcome::Valid);
     globals.print_result(result, || {
         let outcome = result.outcome().as_str_name();
-        let mut lines = vec![if is_success {
+        let mut lines = vec![if result.put_result() != v1::PutResult::Unspecified {
+            format!("{outcome} at revision {}: {}", result.revision, result.put_result().as_str_name())
+        } else if is_success {
             format!("{outcome} at revision {}", result.revision)
         } else {
             format!("{outcome} ({}): {}", result.reason().as_str_name(), result.message)

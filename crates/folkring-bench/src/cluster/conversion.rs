@@ -57,7 +57,12 @@ pub(crate) fn encode_request(request: &Request<'_>, has_text_id: bool) -> tagged
             tagged_write::Operation::Fill(v1::FillOfferRequest { request_id, member_id, offer_id, quantity })
         }
         Operation::Cancel { offer_id, member_id } => {
-            tagged_write::Operation::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id })
+            tagged_write::Operation::Cancel(v1::CancelOfferRequest {
+                request_id,
+                member_id,
+                offer_id,
+                allow_reopen: false,
+            })
         }
         Operation::CancelAll { member_id } => {
             tagged_write::Operation::CancelAll(v1::CancelAllOffersRequest { request_id, member_id })

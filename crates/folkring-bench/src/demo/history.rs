@@ -136,7 +136,7 @@ fn convert_operation(operation: &Operation) -> (&str, event::Operation) {
                 ..Default::default()
             }),
         ),
-        Operation::Cancel(v1::CancelOfferRequest { ref request_id, member_id, offer_id }) => {
+        Operation::Cancel(v1::CancelOfferRequest { ref request_id, member_id, offer_id, .. }) => {
             (request_id, event::Operation::Cancel { offer_id, member_id })
         }
         Operation::Propose(ref proposal) => {
@@ -152,6 +152,8 @@ fn convert_operation(operation: &Operation) -> (&str, event::Operation) {
                 event::Operation::Propose { legs, version_check: event::VersionCheck::SameTerms },
             )
         }
-        Operation::Fill(_) | Operation::CancelAll(_) => unreachable!("the demo sends no {operation:?}"),
+        Operation::Put(_) | Operation::Fill(_) | Operation::CancelAll(_) => {
+            unreachable!("the demo sends no {operation:?}")
+        }
     }
 }

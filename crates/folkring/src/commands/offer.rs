@@ -1,6 +1,6 @@
 //! `folkring offer`.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use folkring_api::{MAX_PAGE_SIZE, Timestamp};
 use folkring_client::{Client, Operation, generate_request_id, v1};
 
@@ -18,13 +18,19 @@ pub struct Arguments {
 enum Command {
     #[command(flatten)]
     Write(WriteCommand),
-    /// Show offers by id, closed ones included
+    /// Show offers by id, or the latest offer of a key, closed ones included
     Get {
-        #[arg(required = true, value_delimiter = ',')]
+        #[arg(required_unless_present = "offer_key", value_delimiter = ',')]
         offer_ids: Vec<u64>,
         /// Read at this revision instead of the current one
         #[arg(long)]
         revision: Option<u64>,
+        /// Show the latest offer of this key
+        #[arg(long, requires = "member_id", conflicts_with_all = ["offer_ids", "revision"])]
+        offer_key: Option<String>,
+        /// The member who owns the key
+        #[arg(long, requires = "offer_key", conflicts_with = "offer_ids")]
+        member_id: Option<u64>,
     },
     /// List a member's offers
     List {
@@ -79,6 +85,25 @@ enum WriteCommand {
         #[arg(long)]
         client_reference: Option<String>,
     },
+    /// Create the offer of a key, or replace all of its terms
+    #[command(mut_arg("quantity", |argument| argument.required(true)))]
+    #[command(mut_arg("wants", |argument| argument.required(true)))]
+    Put {
+        /// 1 to 64 bytes that name at most one open offer of the member
+        offer_key: String,
+        #[command(flatten)]
+        scope: Scope,
+        /// The good to give
+        #[arg(long)]
+        give_good: u32,
+        #[command(flatten)]
+        terms: Terms,
+        /// Text of up to 64 bytes that clearing ignores
+        #[arg(long)]
+        client_reference: Option<String>,
+        #[command(flatten)]
+        options: PutOptions,
+    },
     /// Change an offer; omitted terms stay unchanged, and --want replaces all alternatives
     Edit {
         offer_id: u64,
@@ -110,6 +135,9 @@ enum WriteCommand {
         offer_id: u64,
         #[command(flatten)]
         scope: Scope,
+        /// Let a put with --reopen-unless-cancelled reopen the offer's key
+        #[arg(long)]
+        allow_reopen: bool,
     },
     /// Cancel all of a member's offers
     CancelAll {
@@ -147,6 +175,28 @@ struct Terms {
     expires_at: Option<Timestamp>,
 }
 
+#[derive(clap::Args)]
+struct PutOptions {
+    /// Create a new offer if the key's offer is closed
+    #[arg(long)]
+    reopen: bool,
+    /// Like --reopen, except after a cancel without --allow-reopen
+    #[arg(long, conflicts_with = "reopen")]
+    reopen_unless_cancelled: bool,
+    /// Treat --quantity as what remains, instead of as the lifetime total
+    #[arg(long)]
+    quantity_is_remaining: bool,
+    /// Reject the put if the key's open offer has other terms
+    #[arg(long)]
+    create_only: bool,
+    /// If the key is new, first give it to this offer
+    #[arg(long, value_name = "OFFER_ID")]
+    adopt_offer_id: Option<u64>,
+    /// Report the result and the key's current offer, without effect
+    #[arg(long)]
+    dry_run: bool,
+}
+
 fn parse_want(text: &str) -> Result<v1::Want> {
     let [good, limit_give, limit_receive] = text.split(':').collect::<Vec<_>>()[..] else {
         bail!("expected three numbers, such as 7:2:3")
@@ -170,7 +220,13 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             let id_option = format!("--request-id {request_id}");
             print_write_result(globals, &client.write(command.into_operation(request_id)).await, &id_option)
         }
-        Command::Get { offer_ids, revision } => {
+        Command::Get { offer_key: Some(offer_key), member_id: Some(member_id), .. } => {
+            let keyed_offer = (client.get_offer_by_key(member_id, &offer_key).await?).with_context(|| {
+                format!("member_id {member_id} has no offer with offer_key {offer_key:?}")
+            })?;
+            globals.print_result(&keyed_offer, || format_offers(keyed_offer.offer.as_slice()))
+        }
+        Command::Get { offer_ids, revision, .. } => {
             check_revision(&client, revision).await?;
             let list =
                 client.get_offers(v1::GetOffersRequest { offer_ids: offer_ids.clone(), revision }).await?;
@@ -193,6 +249,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
 impl WriteCommand {
     fn get_scope(&self) -> &Scope {
         let (Self::Post { scope, .. }
+        | Self::Put { scope, .. }
         | Self::Edit { scope, .. }
         | Self::Fill { scope, .. }
         | Self::Cancel { scope, .. }
@@ -214,6 +271,26 @@ impl WriteCommand {
                 expires_at: terms.expires_at,
                 client_reference: client_reference.unwrap_or_default(),
             }),
+            Self::Put { offer_key, give_good, terms, client_reference, options, .. } => {
+                Operation::Put(v1::PutOfferRequest {
+                    request_id,
+                    member_id,
+                    offer_key,
+                    give_good,
+                    quantity: terms.quantity.unwrap_or_default(),
+                    wants: terms.wants,
+                    lot_size: terms.lot_size.unwrap_or_default(),
+                    minimum_fill: terms.minimum_fill.unwrap_or_default(),
+                    expires_at: terms.expires_at,
+                    client_reference: client_reference.unwrap_or_default(),
+                    reopen: options.reopen,
+                    reopen_unless_cancelled: options.reopen_unless_cancelled,
+                    quantity_is_remaining: options.quantity_is_remaining,
+                    create_only: options.create_only,
+                    adopt_offer_id: options.adopt_offer_id,
+                    dry_run: options.dry_run,
+                })
+            }
             Self::Edit { offer_id, terms, client_reference, clear_expires_at, expected_version, .. } => {
                 let Terms { quantity, wants, lot_size, minimum_fill, expires_at } = terms;
                 Operation::Edit(v1::EditOfferRequest {
@@ -233,8 +310,8 @@ impl WriteCommand {
             Self::Fill { offer_id, quantity, .. } => {
                 Operation::Fill(v1::FillOfferRequest { request_id, member_id, offer_id, quantity })
             }
-            Self::Cancel { offer_id, .. } => {
-                Operation::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id })
+            Self::Cancel { offer_id, allow_reopen, .. } => {
+                Operation::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id, allow_reopen })
             }
             Self::CancelAll { .. } => {
                 Operation::CancelAll(v1::CancelAllOffersRequest { request_id, member_id })
