@@ -26,9 +26,24 @@ in a year, and nobody knows in advance which of them will be restored. Only `--e
 | A random free number | It makes a collision 32 times less probable, but gives half of all second restores of one archive lower revisions than the first. |
 | The cluster gives each new archive its own numbers | They run out after 32 archives, or sooner with several restores of each. It helps neither copies nor existing archives. |
 
-**An earlier generation.** After a cluster in epoch 33, a restore of the original archive gets epoch 2, so its revisions are lower than some that clients have seen. It
-refuses their receipt positions and offer ids. That archive cannot know the later epochs. The host could, but taking 34 would give up the separation of the generations,
-which holds on any host, for an order that holds on one.
+The test `restores_of_two_copies_of_an_archive_on_two_hosts_start_at_different_revisions` shows what separates such restores.
 
-**Tests**, expected to fail: `known_issue_restores_of_two_copies_of_an_archive_on_two_hosts_get_different_epochs` and
-`known_issue_restore_of_an_earlier_generation_exceeds_the_revisions_of_a_later_one`.
+## An earlier cluster's archive
+
+After a cluster in epoch 33, a restore of the original archive got epoch 2, so its revisions were lower than some that clients had seen. That archive cannot know the later epochs, but the host can.
+
+A restore now links the host's record under the new cluster's id, so one record covers all descendants. The record also holds the highest epoch whose archive was restored, and every restore takes the numbers
+that follow from that epoch. The example gets 34.
+
+| Option | Result |
+|---|---|
+| Keep the ranges of numbers apart, as before | They hold on any host. But a consumer that skips revisions up to its last one then skips every new fill, with certainty. |
+| One above the highest number of the host | Always ordered, but nightly rehearsals, or one with `--epoch 255`, would leave the real restore no number to continue from. |
+| Write each descendant's number into its ancestors' archives | It works across hosts, but every backup would have to carry old locations and their credentials. |
+| **The numbers that follow the latest restored archive** | Ordered on one host until the 28 numbers of that range wrap around. Rehearsals stay in their range. Number 34 may also be taken on another host, which the random start covers as for any unconnected restores. |
+
+On an unconnected host the restore still gets epoch 2, because its input is the same as if the later clusters had never existed. `--epoch` supplies what it cannot know.
+
+The record's directories and its name were not synced, so a power loss could have removed the whole record. They are now; no test covers that.
+
+**Test.** `restore_of_an_earlier_generation_exceeds_the_revisions_of_a_later_one`.

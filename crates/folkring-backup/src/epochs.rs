@@ -4,6 +4,7 @@
 //! cluster has another archive, whose restores do not see those records. So the numbers are divided into generations:
 //! the restores of an original cluster take 1 to 32, the restores of those clusters 33 to 60, and so on. Among the
 //! archives of one cluster, the [record on this host](crate::local_epochs) decides which free number comes first.
+//! That record also keeps a restore of an earlier generation's archive from returning to lower numbers.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -12,7 +13,7 @@ use anyhow::{Result, bail, ensure};
 use folkring_book::Revision;
 use folkring_book::epoch::{MAX_EPOCH_NUMBER, build_restore_epoch, get_epoch_number};
 
-use crate::local_epochs::{LocalEpochs, find_record_path};
+use crate::local_epochs::{LocalEpochs, find_record_path, link_record};
 use crate::{Archive, Catalog};
 
 const RECORD_PREFIX: &str = "restores";
@@ -67,8 +68,19 @@ impl EpochReservation {
     ) -> Result<Self> {
         let newest_revision = catalog.get_newest_revision();
         let first_number = newest_revision.epoch() + 1;
-        let mut numbers = list_automatic_numbers(newest_revision.epoch());
-        ensure!(!numbers.is_empty(), "revision {newest_revision} is in the last epoch, {MAX_EPOCH_NUMBER}");
+        ensure!(
+            first_number <= MAX_EPOCH_NUMBER,
+            "revision {newest_revision} is in the last epoch, {MAX_EPOCH_NUMBER}"
+        );
+        let recorded_names = archive.list_names(RECORD_PREFIX).await?;
+        // A missing or read-only home directory must not prevent a restore.
+        let mut local_epochs = local_record_path.as_deref().and_then(|path| LocalEpochs::open(path).ok());
+        let mut source_number = newest_revision.epoch();
+        if let Some(epochs) = &mut local_epochs {
+            source_number = source_number.max(epochs.max_source_number);
+            epochs.max_source_number = source_number;
+        }
+        let mut numbers = list_automatic_numbers(source_number);
         if let Some(number) = requested_number {
             ensure!(
                 (first_number..=MAX_EPOCH_NUMBER).contains(&number),
@@ -76,9 +88,6 @@ impl EpochReservation {
             );
             numbers = vec![number];
         }
-        let recorded_names = archive.list_names(RECORD_PREFIX).await?;
-        // A missing or read-only home directory must not prevent a restore.
-        let local_epochs = local_record_path.as_deref().and_then(|path| LocalEpochs::open(path).ok());
         if let Some(epochs) = &local_epochs {
             epochs.sort_by_last_use(&mut numbers);
         }
@@ -110,6 +119,14 @@ impl EpochReservation {
                  restores whose clusters never served a client",
                 numbers.len()
             ),
+        }
+    }
+
+    /// Lets the restores of the new cluster's archives on this host share the record of this one.
+    pub fn record_cluster(&self, restored_cluster_id: &str) {
+        if let Some(path) = &self.local_record_path {
+            // As for the record itself, a failure must not prevent the restore.
+            let _ = link_record(path, restored_cluster_id);
         }
     }
 

@@ -1,9 +1,16 @@
 //! Records on this host the epoch numbers of a cluster's restores, because its archives do not see each other's records.
+//!
+//! A restored cluster has a new id, under which a hard link leads to the same record. So one record covers a cluster and
+//! all clusters that were restored from it on this host.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+use folkring_storage::{FileSystem, RealFileSystem};
+
+const SOURCE_PREFIX: &str = "source ";
 
 /// Returns `None` if the environment names no state directory.
 pub(crate) fn find_record_path(cluster_id: &str) -> Option<PathBuf> {
@@ -14,28 +21,47 @@ pub(crate) fn find_record_path(cluster_id: &str) -> Option<PathBuf> {
     Some(directory.join("folkring/restores").join(file_name))
 }
 
+/// Makes the record at `path` that of `restored_cluster_id` too.
+pub(crate) fn link_record(path: &Path, restored_cluster_id: &str) -> io::Result<()> {
+    std::fs::hard_link(path, path.with_file_name(restored_cluster_id))?;
+    open_parent_directory(path)?.sync_directory()
+}
+
+/// Creates the missing directories durably.
+fn open_parent_directory(path: &Path) -> io::Result<RealFileSystem> {
+    RealFileSystem::open(path.parent().unwrap_or(path))
+}
+
 /// Holds an exclusive lock of the record file, so that concurrent restores see each other's numbers.
 pub(crate) struct LocalEpochs {
     file: File,
     /// In the order of their use.
     numbers: Vec<u32>,
+    /// The highest epoch number of a cluster whose archive was restored.
+    pub max_source_number: u32,
 }
 
 impl LocalEpochs {
     pub fn open(path: &Path) -> io::Result<Self> {
-        std::fs::create_dir_all(path.parent().unwrap_or(path))?;
+        let directory = open_parent_directory(path)?;
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        directory.sync_directory()?;
         file.lock()?;
         let mut contents = Vec::new();
         file.read_to_end(&mut contents)?;
-        let numbers =
-            String::from_utf8_lossy(&contents).lines().filter_map(|line| line.parse().ok()).collect();
-        Ok(Self { file, numbers })
+        let text = String::from_utf8_lossy(&contents);
+        let numbers = text.lines().filter_map(|line| line.parse().ok()).collect();
+        let source_number = text.lines().find_map(|line| line.strip_prefix(SOURCE_PREFIX)?.parse().ok());
+        Ok(Self { file, numbers, max_source_number: source_number.unwrap_or(0) })
     }
 
-    /// Moves the used ones of `candidates` to the end, with the most recently used one last.
+    /// Moves the used ones of `candidates` to the end, with the most recently used one last. The unused ones above every
+    /// used one come first.
     pub fn sort_by_last_use(&self, candidates: &mut [u32]) {
-        candidates.sort_by_key(|candidate| self.numbers.iter().rposition(|number| number == candidate));
+        let max_used_number = candidates.iter().filter(|number| self.numbers.contains(number)).max().copied();
+        candidates.sort_by_key(|&candidate| {
+            (self.numbers.iter().rposition(|&number| number == candidate), Some(candidate) < max_used_number)
+        });
     }
 
     pub fn add_number(mut self, number: u32) -> io::Result<()> {
@@ -52,7 +78,8 @@ impl LocalEpochs {
     }
 
     fn write_numbers(&self) -> io::Result<()> {
-        let contents = String::from_iter(self.numbers.iter().map(|number| format!("{number}\n")));
+        let contents = String::from_iter(self.numbers.iter().map(|number| format!("{number}\n")))
+            + &format!("{SOURCE_PREFIX}{}\n", self.max_source_number);
         self.file.write_all_at(contents.as_bytes(), 0)?;
         self.file.set_len(contents.len() as u64)?;
         self.file.sync_all()
@@ -62,6 +89,16 @@ impl LocalEpochs {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn unused_number_above_the_used_ones_comes_first() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("cluster");
+        LocalEpochs::open(&path).unwrap().add_number(10).unwrap();
+        let mut candidates = [9, 10, 11];
+        LocalEpochs::open(&path).unwrap().sort_by_last_use(&mut candidates);
+        assert_eq!(candidates, [11, 9, 10]);
+    }
 
     #[test]
     fn number_is_reused_only_after_all_others() {

@@ -111,8 +111,9 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             }
             staging.create_cluster().map(|()| (digest, snapshot_errors))
         });
-        if result.is_err() {
-            reservation.cancel_reservation(&archive).await;
+        match result {
+            Ok(_) => reservation.record_cluster(&directory.read_config()?.cluster_id.to_string()),
+            Err(_) => reservation.cancel_reservation(&archive).await,
         }
         let (digest, snapshot_errors) = result?;
         Ok((revision, map, digest, snapshot_errors))

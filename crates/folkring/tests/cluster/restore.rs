@@ -322,29 +322,39 @@ fn concurrent_restores_of_separate_and_copied_archives_on_one_host_get_different
 
 /// Nothing connects two copies of an archive on two hosts, so only the random start within the epoch separates their restores.
 #[test]
-#[should_panic(expected = "the restores of two copies have the same epoch")]
-fn known_issue_restores_of_two_copies_of_an_archive_on_two_hosts_get_different_epochs() {
+fn restores_of_two_copies_of_an_archive_on_two_hosts_start_at_different_revisions() {
     let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
     let [archive, copy] = ["archive", "copy"].map(|name| temporary.path().join(name));
     run_command(cluster.directory(), &format!("backup {}", archive.display())).unwrap();
     copy_directory(&archive, &copy);
-    let [first, second] = [archive, copy].map(|path| restore_with_home(&path, &path.with_extension("home")));
-    assert_ne!(first, second, "the restores of two copies have the same epoch");
+    let [first, second] = [archive, copy].map(|path| {
+        let directory = ClusterDirectory::new(path.with_extension("restored"));
+        run_command(&directory, &format!("restore {} --shards 1", path.display())).unwrap();
+        Revision::from_epoch(directory.read_map().unwrap().epoch)
+    });
+    assert_eq!([first.epoch(), second.epoch()], [1, 1]);
+    assert_ne!(first, second);
 }
 
-/// The archive of the original cluster does not know the epochs of later generations.
+/// The archive of the original cluster does not know the epochs of later generations, but the host's record does.
 #[test]
-#[should_panic(expected = "is below the earlier revision")]
-fn known_issue_restore_of_an_earlier_generation_exceeds_the_revisions_of_a_later_one() {
+fn restore_of_an_earlier_generation_exceeds_the_revisions_of_a_later_one() {
     let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
     let [first, second] = ["first", "second"].map(|name| format!("{}/{name}", temporary.path().display()));
+    let restore_cluster = |location: &str| {
+        destroy_cluster(&cluster);
+        let mut command = build_command(&format!("restore {location} --shards 2 --directory"));
+        let output = command.arg(cluster.directory().path()).env("HOME", temporary.path()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        run_command(cluster.directory(), "cluster start").unwrap();
+    };
     for location in [&first, &second] {
         Api::for_gateway(&cluster, 0).post_offer(json!({}));
         run_command(cluster.directory(), &format!("backup {location}")).unwrap();
-        start_restored_cluster(&cluster, location);
+        restore_cluster(location);
     }
     let earlier_offer = Api::for_gateway(&cluster, 0).post_offer(json!({}));
-    start_restored_cluster(&cluster, &first);
+    restore_cluster(&first);
     let api = Api::for_gateway(&cluster, 0);
     let [earlier, revision] =
         [&earlier_offer, &api.post_offer(json!({}))].map(|offer| parse_u64(&offer["version"]));
