@@ -20,7 +20,7 @@ pub fn fetch_cluster_status(directory: &ClusterDirectory) -> Result<ClusterStatu
     let is_silent = views.is_empty();
     let observation = match leader.filter(|_| !map.is_local).and_then(|leader| views.remove_entry(&leader)) {
         Some((leader, view)) => Observation::from_leader(leader, view),
-        None => Observation::probe_nodes(&operator, views, None)?,
+        None => Observation::probe_nodes(&operator, None)?,
     };
     let mut status = observation.build_status(operator.config(), map);
     if !map.is_local {
@@ -44,10 +44,10 @@ pub fn fetch_cluster_status(directory: &ClusterDirectory) -> Result<ClusterStatu
     Ok(status)
 }
 
-/// The leader with its view, or else the view of each sequencer that answers. Updates the operator's map.
+/// The leader, and the view of each sequencer that answers no later than it. Updates the operator's map.
 fn fetch_current_views(operator: &mut Operator) -> Result<(Option<NodeId>, SequencerViews)> {
     loop {
-        let mut views = operator.fetch_sequencer_views()?;
+        let views = operator.fetch_sequencer_views()?;
         let newest = views.iter().max_by_key(|(_, view)| view.map_version);
         let has_newer_map = match newest {
             Some((&sender, view)) => {
@@ -57,7 +57,6 @@ fn fetch_current_views(operator: &mut Operator) -> Result<(Option<NodeId>, Seque
         };
         let leader = find_leader(&views);
         if leader.is_some() || !has_newer_map {
-            views.retain(|&sender, _| leader.is_none_or(|leader| leader == sender));
             return Ok((leader, views));
         }
     }

@@ -4,6 +4,7 @@
 //! A gateway cannot tell such an outage from its own partition, during which the caller's token may have been revoked. So
 //! a token that no leader confirms gets the health but no statistics. See `journal/monitoring-on-a-cut-off-gateway.md`.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use folkring_host::machine::Machine;
 use folkring_host::operator::Operator;
 use folkring_host::status::Observation;
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use futures::future::{Either, maybe_done, select};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -21,6 +23,9 @@ use crate::error::{ApiError, ApiResult};
 
 /// Longer than an election, and shorter than the timeouts of the console and of Prometheus.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A probe that starts after this time without a confirmation is complete at `CONFIRMATION_TIMEOUT`. An earlier one would
+/// compete with the leader's reply on a slow link.
+const PROBE_DELAY: Duration = Duration::from_millis(1_500);
 
 pub struct StatusProbe {
     machine: Machine,
@@ -41,8 +46,30 @@ impl Service {
         _: v1::GetClusterStatusRequest,
     ) -> ApiResult<v1::ClusterStatus> {
         caller.check_monitor_access()?;
-        let (is_confirmed, mut status) =
-            tokio::try_join!(self.try_confirm_caller(caller), self.read_status())?;
+        let requested_at = Instant::now();
+        let confirmation = async {
+            let mut confirmation = pin!(self.try_confirm_caller(caller));
+            match timeout(PROBE_DELAY, &mut confirmation).await {
+                Ok(result) => result,
+                Err(_) => tokio::join!(confirmation, self.probe_cluster(requested_at)).0,
+            }
+        };
+        let mut reading = pin!(maybe_done(self.read_leader_status()));
+        let is_confirmed = match select(pin!(confirmation), &mut reading).await {
+            Either::Left((result, _)) => result?,
+            Either::Right(((), confirmation)) => confirmation.await?,
+        };
+        // The status takes longer than the confirmation on a slow link.
+        if is_confirmed {
+            (&mut reading).await;
+        }
+        let mut status = match reading.take_output().flatten() {
+            Some(status) => status,
+            None => self.probe_cluster(requested_at).await.map_err(|error| {
+                let message = format!("no leader answers, and asking the nodes failed: {error:#}");
+                ApiError::new(Reason::Unavailable, message)
+            })?,
+        };
         if !is_confirmed {
             let nodes = status.machines.iter_mut().flat_map(|machine| &mut machine.nodes);
             nodes.for_each(|node| node.counters.clear());
@@ -57,25 +84,19 @@ impl Service {
         Ok(matches!(confirmation, Ok(Ok(()))))
     }
 
-    async fn read_status(&self) -> ApiResult<v1::ClusterStatus> {
-        if let Ok(ReadResponse::ClusterStatus(view)) = self.core.submit_read(ReadRequest::ClusterStatus).await
-            && let Some(leader) = view.leader
-            // A follower can name a leader that this gateway does not reach. Its own view has no reports.
-            && !view.nodes.is_empty()
-        {
-            let map = self.core.view.borrow().map.clone();
-            return Ok(Observation::from_leader(leader, *view).build_status(&self.cluster, &map).into());
-        }
-        self.probe_cluster().await.map_err(|error| {
-            ApiError::new(
-                Reason::Unavailable,
-                format!("no leader answers, and asking the nodes failed: {error:#}"),
-            )
-        })
+    async fn read_leader_status(&self) -> Option<v1::ClusterStatus> {
+        let Ok(ReadResponse::ClusterStatus(view)) = self.core.submit_read(ReadRequest::ClusterStatus).await
+        else {
+            return None;
+        };
+        // A follower can name a leader that this gateway does not reach. Its own view has no reports.
+        let leader = view.leader.filter(|_| !view.nodes.is_empty())?;
+        let map = self.core.view.borrow().map.clone();
+        Some(Observation::from_leader(leader, *view).build_status(&self.cluster, &map).into())
     }
 
-    async fn probe_cluster(&self) -> anyhow::Result<v1::ClusterStatus> {
-        let requested_at = Instant::now();
+    /// Returns the result of any probe that was complete after `requested_at`.
+    async fn probe_cluster(&self, requested_at: Instant) -> anyhow::Result<v1::ClusterStatus> {
         let mut result = self.status_probe.result.clone().lock_owned().await;
         if let Some((_, status)) = result.as_ref().filter(|(completed_at, _)| *completed_at >= requested_at) {
             return Ok(status.clone());
@@ -84,8 +105,7 @@ impl Service {
         let map = self.core.view.borrow().map.clone();
         tokio::task::spawn_blocking(move || {
             let operator = Operator::new(&machine.bundle, map)?;
-            let views = operator.fetch_sequencer_views()?;
-            let observation = Observation::probe_nodes(&operator, views, Some(machine.machine_id))?;
+            let observation = Observation::probe_nodes(&operator, Some(machine.machine_id))?;
             let status = v1::ClusterStatus::from(observation.build_status(&config, operator.map()));
             *result = Some((Instant::now(), status.clone()));
             Ok(status)

@@ -30,13 +30,9 @@ impl Observation {
         Self { views: [(leader, view)].into(), reports, unknown_nodes: BTreeSet::new() }
     }
 
-    /// Asks the nodes directly. In a large cluster of several hosts, it asks only those on `own_machine` and on the
+    /// Asks the sequencers and the nodes directly, at the same time. In a large cluster of several hosts, it asks only those on `own_machine` and on the
     /// sequencers' machines.
-    pub fn probe_nodes(
-        operator: &Operator,
-        views: SequencerViews,
-        own_machine: Option<MachineId>,
-    ) -> anyhow::Result<Self> {
+    pub fn probe_nodes(operator: &Operator, own_machine: Option<MachineId>) -> anyhow::Result<Self> {
         let map = operator.map();
         let sequencer_machines =
             map.list_nodes(Role::Sequencer).map(|node_id| map.nodes[&node_id].machine_id);
@@ -44,8 +40,18 @@ impl Observation {
         let is_small = map.is_local || map.machines.len() <= MAX_PROBED_MACHINE_COUNT;
         let (recipients, unknown_nodes): (BTreeSet<NodeId>, _) = (map.nodes.keys())
             .partition(|node_id| is_small || required_machines.contains(&map.nodes[node_id].machine_id));
-        let reports = operator.fetch_reports(recipients)?;
-        let reports = reports.into_iter().map(|(node_id, report)| (node_id, report.status)).collect();
+        let (views, reports) = std::thread::scope(|scope| {
+            let views = scope.spawn(|| operator.fetch_sequencer_views());
+            let reports = operator.fetch_reports(recipients);
+            (views.join().expect("fetch_sequencer_views returns a panic as an error"), reports)
+        });
+        let mut views = views?;
+        let leader = find_leader(&views);
+        if let Some((leader, view)) = leader.filter(|_| !is_small).and_then(|id| views.remove_entry(&id)) {
+            return Ok(Self::from_leader(leader, view));
+        }
+        views.retain(|&sender, _| leader.is_none_or(|leader| leader == sender));
+        let reports = reports?.into_iter().map(|(node_id, report)| (node_id, report.status)).collect();
         Ok(Self { views, reports, unknown_nodes })
     }
 

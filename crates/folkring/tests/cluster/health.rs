@@ -136,3 +136,17 @@ fn keeps_fleet_statistics_and_recent_loops_across_gateways_and_restarts() {
     assert_eq!(run_command(cluster.directory(), "fleets").unwrap()["fleets"][0]["cleared_count"], "3");
     wait_until(|| connect_solver(0, 1).get("/v1/activity").body["recent_loops"] == json!(receipts));
 }
+
+/// With this `request_timeout_ms`, a gateway that waited for a sequencer's reply would never answer the command.
+#[test]
+fn gateway_reports_an_outage_without_waiting_for_the_silent_sequencers() {
+    let cluster = start_custom_cluster(3, &["request_timeout_ms=600000"]);
+    let (directory, status) = (cluster.directory(), wait_until_healthy(cluster.directory()));
+    for sequencer in status.list_nodes().filter(|node| node.role == "sequencer") {
+        let pid = rustix::process::Pid::from_raw(sequencer.pid.unwrap() as i32).unwrap();
+        rustix::process::kill_process(pid, rustix::process::Signal::STOP).unwrap();
+    }
+    let status =
+        run_command(directory, &format!("cluster status --endpoint {}", status.endpoints[0])).unwrap();
+    assert_eq!(status["problems"][0], "no leader: 0 of 3 sequencers answered");
+}
