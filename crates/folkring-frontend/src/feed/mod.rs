@@ -7,6 +7,7 @@
 
 mod activity;
 mod event_cache;
+mod fan_out;
 mod frame;
 mod frame_interval;
 mod publisher;
@@ -39,6 +40,7 @@ pub enum LogEvent {
 
 pub struct Feed {
     ring: watch::Sender<ring::Ring>,
+    fan_out: fan_out::FanOut,
     event_cache: Mutex<event_cache::EventCache>,
     /// The frames that current subscribers have taken since the last one was published.
     write_count: AtomicU32,
@@ -50,6 +52,7 @@ impl Default for Feed {
     fn default() -> Self {
         Self {
             ring: watch::Sender::default(),
+            fan_out: fan_out::FanOut::default(),
             event_cache: Mutex::default(),
             write_count: AtomicU32::new(0),
             log_read_permits: Semaphore::new(MAX_CONCURRENT_LOG_READS),

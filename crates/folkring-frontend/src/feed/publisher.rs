@@ -32,7 +32,16 @@ struct Publisher<'a> {
 }
 
 /// Runs until the node stops.
-pub async fn publish_frames(service: &Service, mut log_events: mpsc::UnboundedReceiver<LogEvent>) {
+pub async fn publish_frames(service: &Service, log_events: mpsc::UnboundedReceiver<LogEvent>) {
+    let wake_subscribers = service.feed.fan_out.wake_waiters(service.feed.ring.subscribe());
+    tokio::select! {
+        biased;
+        () = fill_ring(service, log_events) => {}
+        () = wake_subscribers => {}
+    }
+}
+
+async fn fill_ring(service: &Service, mut log_events: mpsc::UnboundedReceiver<LogEvent>) {
     let mut publisher = Publisher {
         service,
         builder: FrameBuilder::new(Revision(0)),

@@ -150,7 +150,7 @@ impl Subscription {
             if self.take_heartbeat()? {
                 break Arc::new(self.create_progress_frame());
             }
-            self.ring.changed().await.expect("the service owns the sender");
+            self.service.feed.fan_out.wait_for_change(&mut self.ring).await;
         };
         assert_eq!(frame.after_revision, self.position, "the feed must have no gap");
         self.position = frame.last_revision;
