@@ -1,7 +1,6 @@
-//! The column encoding of snapshot chunks and feed frames.
+//! The field `columns` of snapshot chunks and feed frames, in either [`Encoding`](crate::v1::Encoding).
 //!
-//! Every fleet receives every change, so bytes per change bound the number of fleets. Packed columns spend no
-//! tag or length per field, and ids and versions are stored as differences.
+//! [`Decoder`] reads both. [`Encoder`] writes `OfferColumns`, and [`folkring_compact::Encoder`] the compact encoding.
 
 pub use folkring_book::columns::Encoder;
 use folkring_book::columns::HAS_TERMS_FLAG;
@@ -24,6 +23,7 @@ fn clear_columns(columns: &mut OfferColumns) {
 #[derive(Default)]
 pub struct Decoder {
     columns: OfferColumns,
+    compact: folkring_compact::Decoder,
 }
 
 impl Decoder {
@@ -33,8 +33,12 @@ impl Decoder {
         encoded: &[u8],
         mut visit: impl FnMut(OfferChange),
     ) -> Result<(), ConversionError> {
+        let create_error = |error: &dyn std::error::Error| ConversionError(format!("columns: {error}"));
+        if encoded.first() == Some(&folkring_compact::FORMAT_BYTE) {
+            return self.compact.visit_changes(encoded, visit).map_err(|error| create_error(&error));
+        }
         clear_columns(&mut self.columns);
-        self.columns.merge(encoded).map_err(|error| ConversionError(format!("columns: {error}")))?;
+        self.columns.merge(encoded).map_err(|error| create_error(&error))?;
         let columns = &self.columns;
         let terms = columns.terms.as_ref().expect("clear_columns sets terms");
         check_columns(columns, terms)?;

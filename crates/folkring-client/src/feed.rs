@@ -179,6 +179,7 @@ impl Feed {
             after_revision: self.position(),
             include_client_references: self.include_client_references,
             goods: self.goods.clone(),
+            encoding: v1::Encoding::Compact.into(),
         }
     }
 

@@ -81,8 +81,11 @@ impl Client {
 
 async fn open_stream(
     mut stub: Stub,
-    request: v1::StreamSnapshotRequest,
+    mut request: v1::StreamSnapshotRequest,
 ) -> Result<Streaming<v1::SnapshotChunk>> {
+    if request.encoding == i32::from(v1::Encoding::Unspecified) {
+        request.set_encoding(v1::Encoding::Compact);
+    }
     Ok(await_response(CHUNK_TIMEOUT, stub.stream_snapshot(request)).await?.into_inner())
 }
 

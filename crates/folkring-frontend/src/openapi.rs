@@ -116,8 +116,10 @@ impl Generator {
     }
 
     fn list_parameters(&mut self, http_method: &str, path: &str, request: &MessageDescriptor) -> Vec<Value> {
-        // Server-sent events always include the references that the caller may see.
-        let fields = request.fields().filter(|field| field.name() != "include_client_references");
+        // Server-sent events always include the references that the caller may see, and have one encoding.
+        let fields = request
+            .fields()
+            .filter(|field| !["include_client_references", "encoding"].contains(&field.name()));
         let parameters = fields.filter_map(|field| {
             let is_in_path = path.contains(&format!("{{{}}}", field.name()));
             (is_in_path || http_method == "get").then(|| {

@@ -217,7 +217,7 @@ async fn streams_same_offers_in_feed_and_concurrent_snapshots() {
         let request = v1::StreamFeedRequest {
             after_revision: Some(0),
             include_client_references: true,
-            goods: Vec::new(),
+            ..Default::default()
         };
         let mut frames = api.create_stub().stream_feed(request).await.unwrap().into_inner();
         let (mut position, mut changes) = (0, Vec::new());
