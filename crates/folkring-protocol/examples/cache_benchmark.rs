@@ -5,13 +5,14 @@
 use std::time::Duration;
 
 use folkring_book::{Good, MemberId, OfferId, OfferIdentity, OfferStatus, Revision, Slot, Want};
-use folkring_protocol::batch::{
+use folkring_proxy::Cache;
+use folkring_role::Context;
+use folkring_topology::plan_cluster;
+use folkring_wire::batch::{
     Change, CommittedBatch, Detail, LoggedRequest, LoggedTerms, Position, TransactionWriter,
 };
-use folkring_protocol::codec::append_value;
-use folkring_protocol::proxy::Cache;
-use folkring_protocol::topology::plan_cluster;
-use folkring_protocol::{Context, NodeId, Settings};
+use folkring_wire::codec::append_value;
+use folkring_wire::{NodeId, Settings};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};

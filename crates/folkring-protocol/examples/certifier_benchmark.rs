@@ -7,12 +7,12 @@ use std::time::Instant;
 use folkring_book::{
     OfferId, OfferState, RequestKey, Revision, SLOT_COUNT, Slot, StateEdit, StateOperation, VersionCheck,
 };
-use folkring_protocol::batch::{LoggedRequest, RequestDigest, TransactionWriter};
-use folkring_protocol::certification::{
+use folkring_certifier::{Certifier, Conditions, Output};
+use folkring_wire::batch::{LoggedRequest, RequestDigest, TransactionWriter};
+use folkring_wire::certification::{
     CandidateKind, CandidateOffer, CandidateWriter, Durability, VerdictWriter,
 };
-use folkring_protocol::sequencer::certifier::{Certifier, Conditions, Output};
-use folkring_protocol::{Settings, ShardId};
+use folkring_wire::{Settings, ShardId};
 
 const CANDIDATES_PER_S: u64 = 350_000;
 /// One of 12 proxies at an interval of 8 ms.

@@ -1,8 +1,8 @@
 //! Prints the layout that the capacity model derives for clusters of several sizes.
 
-use folkring_protocol::Role;
-use folkring_protocol::map::{Load, RelayTier};
-use folkring_protocol::topology::{RoleCounts, Sharing, TopologyOptions, plan_cluster};
+use folkring_topology::{RoleCounts, Sharing, TopologyOptions, plan_cluster};
+use folkring_wire::Role;
+use folkring_wire::map::{Load, RelayTier};
 
 /// Machines, cores of each, and scales.
 const CLUSTERS: [(usize, u16, &[u64]); 11] = [

@@ -10,14 +10,14 @@ use folkring_book::columns::Encoder;
 use folkring_book::{
     Good, MemberId, OfferId, OfferIdentity, OfferStatus, RequestKey, Revision, SLOT_COUNT, Slot, Want,
 };
-use folkring_protocol::Settings;
-use folkring_protocol::batch::{
+use folkring_gateway::StaleFilter;
+use folkring_wire::Settings;
+use folkring_wire::batch::{
     Change, CommittedBatch, Detail, LoggedRequest, LoggedTerms, Position, Projection, RequestDigest,
     SliceIndex, Transaction, TransactionWriter,
 };
-use folkring_protocol::codec::encode_value;
-use folkring_protocol::gateway::StaleFilter;
-use folkring_protocol::map::SlotSet;
+use folkring_wire::codec::encode_value;
+use folkring_wire::map::SlotSet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};

@@ -10,21 +10,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use folkring_book::store::{OfferRecord, StoredOffer};
 use folkring_book::*;
-use folkring_protocol::batch::{CommittedBatch, Position, TransactionWriter};
-use folkring_protocol::certification::{Durability, VerdictBatch, VerdictWriter};
-use folkring_protocol::codec::{append_value, decode_values};
-use folkring_protocol::gateway::PreparedWrite;
-use folkring_protocol::message::Origin;
-use folkring_protocol::proxy::{Cache, Proxy};
-use folkring_protocol::sequencer::certifier::{Certifier, Conditions, Output};
-use folkring_protocol::stream::{PublisherMessage, SubscriberMessage};
-use folkring_protocol::task::Task;
-use folkring_protocol::topology::plan_cluster;
-use folkring_protocol::validation::{
+use folkring_certifier::{Certifier, Conditions, Output};
+use folkring_proxy::{Cache, Proxy};
+use folkring_role::{Action, Context, RoleMachine};
+use folkring_topology::plan_cluster;
+use folkring_wire::batch::{CommittedBatch, Position, TransactionWriter};
+use folkring_wire::certification::{Durability, VerdictBatch, VerdictWriter};
+use folkring_wire::codec::{append_value, decode_values};
+use folkring_wire::message::Origin;
+use folkring_wire::stream::{PublisherMessage, SubscriberMessage};
+use folkring_wire::task::{PreparedWrite, Task};
+use folkring_wire::validation::{
     Answer, CachePage, Check, PageCursor, ValidationPart, ValidationReply, append_offer_answer,
     append_page_offer,
 };
-use folkring_protocol::{Action, Context, Message, NodeId, Role, RoleMachine, Settings};
+use folkring_wire::{Message, NodeId, Role, Settings};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
@@ -293,7 +293,7 @@ impl Benchmark {
             demand: Default::default(),
             origin,
             sequence: tick,
-            tick: folkring_protocol::Tick { number: tick, load_percent: 0 },
+            tick: folkring_wire::Tick { number: tick, load_percent: 0 },
             proxy_incarnation: Some(1),
             submissions,
         };

@@ -10,16 +10,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use folkring_book::Slot;
-use folkring_protocol::batch::{CommittedBatch, Control};
-use folkring_protocol::codec::append_value;
-use folkring_protocol::query::{Scan, ScanTable, ShardQuery, ShardReply};
-use folkring_protocol::stream::{PublisherMessage, SubscriberMessage};
-use folkring_protocol::topology::{TopologyOptions, plan_cluster};
-use folkring_protocol::validation::{BatchName, Check, ValidationPart};
-use folkring_protocol::*;
+use folkring_protocol::Node;
+use folkring_role::*;
 use folkring_storage::RealFileSystem;
-use generator::Generator;
+use folkring_topology::{TopologyOptions, plan_cluster};
+use folkring_wire::batch::{CommittedBatch, Control};
+use folkring_wire::codec::append_value;
+use folkring_wire::query::{Scan, ScanTable, ShardQuery, ShardReply};
+use folkring_wire::stream::{PublisherMessage, SubscriberMessage};
+use folkring_wire::validation::{BatchName, Check, ValidationPart};
+use folkring_wire::*;
 use rand::RngExt;
+
+use generator::Generator;
 
 /// The allocator of the `folkring` binary.
 #[global_allocator]

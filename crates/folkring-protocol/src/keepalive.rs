@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::map::{LogSource, NodeSpec};
-use crate::{ClusterMap, NodeId, Role};
+use folkring_wire::map::{LogSource, NodeSpec};
+use folkring_wire::{ClusterMap, NodeId, Role};
 
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 

@@ -1,59 +1,25 @@
 //! One process: a role, plus the health reports, keepalives and map updates that all roles share.
 
-mod read_monitor;
-mod unreadable_file;
-
 use std::sync::Arc;
 
 use folkring_book::UnixMillis;
-use folkring_storage::{FileSystem, StorageError};
+use folkring_gateway::Gateway;
+use folkring_machine_log::MachineLog;
+use folkring_proxy::Proxy;
+use folkring_role::delay::{estimate_host_delay, estimate_own_delay};
+use folkring_role::{Context, DiskCompletion, NodeConfig, Pacer, RoleMachine};
+use folkring_sequencer::Sequencer;
+use folkring_shard::Shard;
+use folkring_storage::StorageError;
+use folkring_stream::relay::Relay;
+use folkring_wire::recovery::{RecoveryReply, RecoveryRequest};
+use folkring_wire::status::{MachineReport, NodeHealth, NodeStatus, OWN_DELAY_GAUGE};
+use folkring_wire::{Instant, Message, NodeId, Role};
 use thiserror::Error;
 
-use self::read_monitor::ReadMonitor;
-use self::unreadable_file::UnreadableFile;
-use crate::delay::{estimate_host_delay, estimate_own_delay};
-use crate::gateway::Gateway;
 use crate::keepalive::{KEEPALIVE_INTERVAL, list_standby_peers};
-use crate::machine_log::MachineLog;
-use crate::proxy::Proxy;
-use crate::relay::Relay;
-use crate::sequencer::Sequencer;
-use crate::shard::Shard;
-use crate::shard::log_recovery::{RecoveryReply, RecoveryRequest};
-use crate::status::{MachineReport, NodeHealth, NodeStatus, OWN_DELAY_GAUGE, RoleStatus};
-use crate::{ClusterMap, Context, DiskCompletion, Instant, Message, NodeId, Pacer, Role, Settings};
-
-/// The inputs of one role. `handle_*` methods record input; `poll` does the batched work.
-pub trait RoleMachine: std::any::Any + Send {
-    fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message);
-
-    fn handle_disk_completion(&mut self, _context: &mut Context, _completion: DiskCompletion) {}
-
-    /// A hint that the connection to `peer` was closed or refused. Roles also detect silent failures.
-    fn handle_link_down(&mut self, _context: &mut Context, _peer: NodeId) {}
-
-    fn poll(&mut self, context: &mut Context);
-
-    /// Runs before each health report, for values that are too costly to record as they change.
-    fn publish_counters(&self, _context: &mut Context) {}
-
-    fn get_status(&self, context: &Context) -> RoleStatus;
-
-    /// The next node toward the leader. The leader returns its own id.
-    fn get_health_recipient(&self, context: &Context) -> Option<NodeId>;
-}
-
-pub struct NodeConfig {
-    pub node_id: NodeId,
-    /// The newest saved map.
-    pub map: Arc<ClusterMap>,
-    pub settings: Arc<Settings>,
-    pub file_system: Arc<dyn FileSystem>,
-    /// Must differ for every process start: it is the incarnation and seeds all random choices.
-    pub seed: u64,
-    /// True only for a node's first process in a new cluster. An empty disk does not imply it.
-    pub is_first_start: bool,
-}
+use crate::read_monitor::ReadMonitor;
+use crate::unreadable_file::UnreadableFile;
 
 #[derive(Debug, Error)]
 pub enum StartError {
@@ -87,7 +53,7 @@ fn open_role(context: &mut Context, config: &NodeConfig) -> Result<Box<dyn RoleM
         Role::Relay(_) => Box::new(Relay::new(context)),
         Role::Sequencer => Box::new(Sequencer::open(context, config)?),
         Role::Shard(shard_id) => {
-            crate::shard::log_recovery::mark_original_disk(config)?;
+            folkring_shard::log_recovery::mark_original_disk(config)?;
             Box::new(Shard::open(context, config, shard_id)?)
         }
     })

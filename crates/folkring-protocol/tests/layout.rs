@@ -2,11 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use folkring_protocol::map::{Load, LogSource, Plan, RelayTier};
-use folkring_protocol::topology::{
-    TopologyError, TopologyOptions, assign_links, collect_relayed_slots, plan_cluster,
-};
-use folkring_protocol::{ClusterMap, NodeId, Role};
+use folkring_topology::{TopologyError, TopologyOptions, assign_links, collect_relayed_slots, plan_cluster};
+use folkring_wire::map::{Load, LogSource, Plan, RelayTier};
+use folkring_wire::{ClusterMap, NodeId, Role};
 
 fn plan_with(machine_count: usize, core_count: u16, plan: Plan) -> Result<ClusterMap, TopologyError> {
     let options = TopologyOptions { plan, core_counts: vec![core_count; machine_count], shard_count: None };

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use folkring_protocol::map::{Load, LogSource, MachineAddress};
-use folkring_protocol::topology::{TopologyError, TopologyOptions, collect_relayed_slots, plan_cluster};
-use folkring_protocol::{ClusterMap, NodeId, Role};
+use folkring_topology::{TopologyError, TopologyOptions, collect_relayed_slots, plan_cluster};
+use folkring_wire::map::{Load, LogSource, MachineAddress};
+use folkring_wire::{ClusterMap, NodeId, Role};
 
 fn plan_machines(machine_count: usize, domain_count: usize) -> Result<ClusterMap, TopologyError> {
     let build_address = |index| MachineAddress {

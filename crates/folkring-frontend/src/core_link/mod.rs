@@ -110,7 +110,7 @@ impl CoreHandle {
         fleet: Arc<Fleet>,
         Write { prepared, kind }: Write,
     ) -> (WriteResult, StageTimes) {
-        let channel = self.select_channel(prepared.get_class());
+        let channel = self.select_channel(WriteClass::from(&prepared.request.operation));
         let create_submission = |result| {
             let reply = Reply::Unary { fleet, result };
             Submission::Write(prepared, PendingWrite { reply, kind, arrival_time: Instant::now() })

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use folkring_book::store::StoredOffer;
 use folkring_book::{OfferId, OfferStatus, RequestKey, Revision};
-use folkring_protocol::batch::Position;
-use folkring_protocol::query::{Scan, ScanTable, ShardQuery, ShardReply};
-use folkring_protocol::shard::restore::{ClusterRestore, RestoreError};
-use folkring_protocol::validation::{Answer, Check};
-use folkring_protocol::{ClusterMap, DiskLane, Message, Role, Settings, ShardId};
+use folkring_role::DiskLane;
+use folkring_shard::restore::{ClusterRestore, RestoreError};
 use folkring_storage::{FileSystem, MemoryFileSystem, MemoryObjectStore};
+use folkring_wire::batch::Position;
+use folkring_wire::query::{Scan, ScanTable, ShardQuery, ShardReply};
+use folkring_wire::validation::{Answer, Check};
+use folkring_wire::{ClusterMap, Message, Role, Settings, ShardId};
 
 use crate::cluster::{Cluster, create_map};
 use crate::movement::{begin_move, export_chunks, finish_move};

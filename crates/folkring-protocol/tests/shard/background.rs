@@ -1,9 +1,10 @@
 //! Bulk queries take only the time that clearing leaves, and work that frees a low disk does not wait.
 
 use folkring_book::{Revision, SLOT_COUNT, Slot};
-use folkring_protocol::query::{Scan, ScanTable, ShardQuery, ShardReply};
-use folkring_protocol::{DiskLane, Message, Role, Settings, ShardId};
+use folkring_role::DiskLane;
 use folkring_storage::FileSystem;
+use folkring_wire::query::{Scan, ScanTable, ShardQuery, ShardReply};
+use folkring_wire::{Message, Role, Settings, ShardId};
 
 use crate::cluster::{Cluster, create_map, create_settings};
 use crate::movement::{begin_move, finish_move};

@@ -3,12 +3,16 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use folkring_protocol::batch::{CommittedBatch, Control, slice_batch};
-use folkring_protocol::map::MachineAddress;
-use folkring_protocol::stream::{DurableReport, FetchReply, FetchRequest, Publisher};
-use folkring_protocol::topology::{TopologyOptions, plan_cluster};
-use folkring_protocol::*;
+use folkring_protocol::Node;
+use folkring_role::*;
 use folkring_storage::{MemoryFileSystem, MemoryObjectStore};
+use folkring_stream::Publisher;
+use folkring_topology::{TopologyOptions, plan_cluster};
+use folkring_wire::batch::{CommittedBatch, Control, slice_batch};
+use folkring_wire::map::MachineAddress;
+use folkring_wire::report::DurableReport;
+use folkring_wire::stream::{FetchReply, FetchRequest};
+use folkring_wire::*;
 
 use crate::generator::Generator;
 
@@ -117,7 +121,7 @@ impl Cluster {
             Node::open(NodeConfig { node_id, map, settings, file_system, seed, is_first_start: false })
                 .unwrap();
         if let Some(archive) = &self.archive {
-            node.as_role::<shard::Shard>().unwrap().0.set_archive(archive.clone());
+            node.as_role::<folkring_shard::Shard>().unwrap().0.set_archive(archive.clone());
         }
         self.processes.insert(node_id, Process { node, started_at_ms: self.now_ms, jobs: Vec::new() });
     }

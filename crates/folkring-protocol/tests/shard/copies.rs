@@ -1,8 +1,8 @@
 //! Rebuilds and slot moves finish, however long they take and whatever else their sources do.
 
-use folkring_protocol::batch::Control;
-use folkring_protocol::query::{Scan, ScanTable, ShardQuery};
-use folkring_protocol::{Message, NodeId, Role, Settings, ShardId};
+use folkring_wire::batch::Control;
+use folkring_wire::query::{Scan, ScanTable, ShardQuery};
+use folkring_wire::{Message, NodeId, Role, Settings, ShardId};
 
 use crate::cluster::{Cluster, create_settings};
 use crate::movement::{begin_move, finish_move};

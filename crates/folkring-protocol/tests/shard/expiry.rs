@@ -1,7 +1,7 @@
 //! The notices of offers that are due to expire.
 
-use folkring_protocol::map::TimeRewind;
-use folkring_protocol::{Message, ShardId};
+use folkring_wire::map::TimeRewind;
+use folkring_wire::{Message, ShardId};
 
 use crate::cluster::{Cluster, create_map, create_settings};
 use crate::movement::begin_move;

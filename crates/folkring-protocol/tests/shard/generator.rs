@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_book::store::StoredOffer;
 use folkring_book::*;
-use folkring_protocol::batch::*;
-use folkring_protocol::codec::encode_value;
-use folkring_protocol::validation::StoredResult;
+use folkring_wire::batch::*;
+use folkring_wire::codec::encode_value;
+use folkring_wire::validation::StoredResult;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

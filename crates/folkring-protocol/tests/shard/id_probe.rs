@@ -1,9 +1,10 @@
 //! Validation of text ids whose filters do not fit in memory.
 
 use folkring_book::RequestKey;
-use folkring_protocol::codec::{append_value, decode_values};
-use folkring_protocol::validation::{Answer, BatchName, Check, ValidationPart};
-use folkring_protocol::{DiskLane, Message, NodeId, Settings};
+use folkring_role::DiskLane;
+use folkring_wire::codec::{append_value, decode_values};
+use folkring_wire::validation::{Answer, BatchName, Check, ValidationPart};
+use folkring_wire::{Message, NodeId, Settings};
 
 use crate::cluster::{Cluster, create_map, create_settings};
 

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use folkring_book::{Revision, Slot};
-use folkring_protocol::batch::{Control, Position};
-use folkring_protocol::query::{Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
-use folkring_protocol::shard::backup::wrap_chunk_in_format_2;
-use folkring_protocol::shard::restore::{ClusterRestore, StateDigest, find_export_times};
-use folkring_protocol::validation::{Answer, Check};
-use folkring_protocol::{ClusterMap, ShardId};
+use folkring_shard::restore::{ClusterRestore, StateDigest, find_export_times};
+use folkring_shard_state::export::wrap_chunk_in_format_2;
 use folkring_storage::FileSystem;
+use folkring_wire::batch::{Control, Position};
+use folkring_wire::query::{Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply};
+use folkring_wire::validation::{Answer, Check};
+use folkring_wire::{ClusterMap, ShardId};
 
 use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
 
@@ -225,7 +225,7 @@ fn backup_of_format_2_whose_id_horizon_is_a_year_ahead_accepts_only_ids_from_the
     let mut cluster = Cluster::new(3, ClusterMap { epoch: 1, ..create_map(1) }, create_settings());
     let future_time = cluster.generator.log_time + 365 * 86_400_000;
     // The record's variant index, log time, id and fill horizons, receipt revision and count of restores.
-    let chunk = folkring_protocol::codec::encode_value(&[2, future_time, future_time, 0, 0, 0]);
+    let chunk = folkring_wire::codec::encode_value(&[2, future_time, future_time, 0, 0, 0]);
     assert_eq!(find_export_times(&chunk).unwrap().0, future_time);
     for replica in cluster.map.shards[0].replicas {
         let disks = vec![cluster.disks[&replica].clone() as Arc<dyn FileSystem>];

@@ -1,10 +1,10 @@
 //! Crashes, and disks that are slow, failing, empty or corrupt.
 
-use folkring_protocol::DiskLane;
-use folkring_protocol::batch::Control;
-use folkring_protocol::query::{Scan, ScanTable, ShardQuery};
-use folkring_protocol::{Message, NodeId};
+use folkring_role::DiskLane;
 use folkring_storage::FileSystem;
+use folkring_wire::batch::Control;
+use folkring_wire::query::{Scan, ScanTable, ShardQuery};
+use folkring_wire::{Message, NodeId};
 
 use crate::cluster::{Cluster, RETENTION_MS, create_settings};
 
@@ -23,7 +23,7 @@ impl Cluster {
         self.cut_power(replica);
         self.start_replica(replica);
         let node = &mut self.processes.get_mut(&replica).unwrap().node;
-        let (shard, context) = node.as_role::<folkring_protocol::shard::Shard>().unwrap();
+        let (shard, context) = node.as_role::<folkring_shard::Shard>().unwrap();
         assert!(shard.get_state_hash().0 >= resume_index);
         assert!(!context.counters().contains_key("shard_corrupt_at_start"));
     }
@@ -90,7 +90,7 @@ fn stops_after_a_failed_sync() {
 
 #[test]
 fn recovers_from_repeated_crashes_during_checkpoints() {
-    let settings = folkring_protocol::Settings { revision_retention_ms: 50, ..create_settings() };
+    let settings = folkring_wire::Settings { revision_retention_ms: 50, ..create_settings() };
     let mut cluster = Cluster::with_history(3, settings);
     let replica = cluster.get_first_replica();
     for operation_count in 0..60 {
@@ -106,7 +106,7 @@ fn recovers_from_repeated_crashes_during_checkpoints() {
 
 /// One replica that has no checkpoint, so that a restart replays its whole log.
 fn start_without_checkpoints() -> (Cluster, NodeId) {
-    let settings = folkring_protocol::Settings { shard_checkpoint_log_bytes: 1 << 30, ..create_settings() };
+    let settings = folkring_wire::Settings { shard_checkpoint_log_bytes: 1 << 30, ..create_settings() };
     let mut cluster = Cluster::with_history(3, settings);
     cluster.commit_transactions(400);
     cluster.run_for(RETENTION_MS);
@@ -176,7 +176,7 @@ fn empty_replica_neither_answers_nor_reports_until_it_has_copied_a_peer() {
 
 #[test]
 fn empty_replica_is_not_healthy_while_it_replays_a_relay_buffer() {
-    let settings = folkring_protocol::Settings { stream_buffer_bytes: 1 << 20, ..create_settings() };
+    let settings = folkring_wire::Settings { stream_buffer_bytes: 1 << 20, ..create_settings() };
     let mut cluster = Cluster::with_history(4, settings);
     let replica = cluster.get_first_replica();
     cluster.cut_power(replica);
@@ -259,7 +259,7 @@ fn rebuilds_after_reading_corrupt_history() {
 /// Makes `replica` receive a different hash from `peer` at the current index.
 fn send_other_hash(cluster: &mut Cluster, peer: NodeId, replica: NodeId) {
     let (index, hash) = (cluster.generator.position.index, 1);
-    let message = folkring_protocol::shard::ShardMessage::StateHash { index, hash, needs_reply: false };
+    let message = folkring_shard::ShardMessage::StateHash { index, hash, needs_reply: false };
     cluster.processes.get_mut(&replica).unwrap().node.handle_message(peer, message.into());
     cluster.run_for(100);
 }

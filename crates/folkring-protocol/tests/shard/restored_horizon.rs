@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use folkring_book::Revision;
-use folkring_protocol::batch::{Control, Position};
-use folkring_protocol::query::{Scan, ScanItems, ScanTable, ShardQuery, ShardReply};
-use folkring_protocol::shard::restore::ClusterRestore;
-use folkring_protocol::{ClusterMap, ShardId};
+use folkring_shard::restore::ClusterRestore;
 use folkring_storage::FileSystem;
+use folkring_wire::batch::{Control, Position};
+use folkring_wire::query::{Scan, ScanItems, ScanTable, ShardQuery, ShardReply};
+use folkring_wire::{ClusterMap, ShardId};
 
 use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
 use crate::movement::{begin_move, export_chunks, finish_move};

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use folkring_book::{Effect, OfferId, OfferStatus, Revision, Slot};
-use folkring_protocol::batch::Control;
-use folkring_protocol::query::{Scan, ScanItems, ScanTable, ShardQuery, ShardReply};
-use folkring_protocol::validation::{Answer, Check};
-use folkring_protocol::{Message, Settings};
+use folkring_wire::batch::Control;
+use folkring_wire::query::{Scan, ScanItems, ScanTable, ShardQuery, ShardReply};
+use folkring_wire::validation::{Answer, Check};
+use folkring_wire::{Message, Settings};
 
 use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
 

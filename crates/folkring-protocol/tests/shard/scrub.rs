@@ -1,10 +1,11 @@
 //! History that decays or differs between replicas, although no client reads it.
 
-use folkring_protocol::batch::Control;
-use folkring_protocol::shard::Shard;
-use folkring_protocol::shard::log_recovery::{RecoveryReply, RecoveryRequest};
-use folkring_protocol::{Action, Message, NodeId, Settings};
+use folkring_role::Action;
+use folkring_shard::Shard;
 use folkring_storage::FileSystem;
+use folkring_wire::batch::Control;
+use folkring_wire::recovery::{RecoveryReply, RecoveryRequest};
+use folkring_wire::{Message, NodeId, Settings};
 
 use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
 
@@ -229,7 +230,7 @@ fn replica_on_a_full_disk_keeps_its_damaged_files_while_no_peer_can_be_copied() 
 #[test]
 fn scrub_accepts_history_after_a_slot_move_a_restart_and_deletions() {
     let mut cluster = Cluster::with_history(3, create_scrub_settings());
-    crate::movement::begin_move(&mut cluster, folkring_protocol::ShardId(1));
+    crate::movement::begin_move(&mut cluster, folkring_wire::ShardId(1));
     crate::movement::finish_move(&mut cluster);
     cluster.assert_scrubs_succeed();
     cluster.restart_all();

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use folkring_book::Revision;
-use folkring_protocol::ClusterMap;
-use folkring_protocol::batch::{CommittedBatch, Control, Position};
-use folkring_protocol::query::{ScanItems, ScanTable};
-use folkring_protocol::shard::restore::ClusterRestore;
+use folkring_shard::restore::ClusterRestore;
 use folkring_storage::FileSystem;
+use folkring_wire::ClusterMap;
+use folkring_wire::batch::{CommittedBatch, Control, Position};
+use folkring_wire::query::{ScanItems, ScanTable};
 
 use crate::cluster::{Cluster, RETENTION_MS, create_map, create_settings};
 use crate::movement::export_chunks;

@@ -2,12 +2,12 @@
 
 use folkring_book::store::StoredOffer;
 use folkring_book::{Effect, MemberId, OfferStatus, Revision, SLOT_COUNT, Slot};
-use folkring_protocol::codec::{append_value, decode_values};
-use folkring_protocol::query::{
+use folkring_wire::codec::{append_value, decode_values};
+use folkring_wire::query::{
     FillSelection, OfferSelection, Order, Scan, ScanCursor, ScanItems, ScanTable, ShardQuery, ShardReply,
 };
-use folkring_protocol::validation::{Answer, BatchName, Check, ValidationPart};
-use folkring_protocol::{Message, NodeId};
+use folkring_wire::validation::{Answer, BatchName, Check, ValidationPart};
+use folkring_wire::{Message, NodeId};
 
 use crate::cluster::{Cluster, create_settings};
 use crate::generator::Model;
@@ -332,7 +332,7 @@ fn stalled_disk_read_delays_only_its_own_check() {
     let offer_id = cluster.generator.open_offers.iter().map(|offer| offer.offer_id).min().unwrap();
     let checks = [Check::Offer(folkring_book::OfferId(offer_id.0 ^ 1)), Check::Offer(offer_id)];
     let replica = cluster.find_replica(offer_id.slot(), 0);
-    cluster.stalled_lane = Some(folkring_protocol::DiskLane::Read);
+    cluster.stalled_lane = Some(folkring_role::DiskLane::Read);
     let answers = cluster.send_checks(replica, &checks).unwrap();
     assert!(matches!(answers[..], [Answer::Loading, Answer::Offer { .. }]));
     // A read that hangs makes the proxy use another replica.

@@ -1,6 +1,6 @@
 //! History runs that stay in memory until they are merged.
 
-use folkring_protocol::Settings;
+use folkring_wire::Settings;
 
 use crate::cluster::{Cluster, create_map, create_settings};
 

@@ -32,7 +32,8 @@ impl Default for FrontEnd {
 
 impl FrontEnd {
     pub fn receive_write(&mut self, now: Instant, ticket: u64, write: PreparedWrite) {
-        self.intake.add_message(now, std::iter::once((write.get_class(), 0, (ticket, write))));
+        self.intake
+            .add_message(now, std::iter::once(((&write.request.operation).into(), 0, (ticket, write))));
     }
 }
 

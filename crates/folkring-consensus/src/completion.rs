@@ -1,0 +1,20 @@
+//! The results of the disk jobs of a sequencer's log.
+
+use folkring_wire::NodeId;
+use folkring_wire::hints::Hint;
+use folkring_wire::recovery::LogExcerpt;
+use folkring_wire::sequencer::entry::LogEntry;
+use folkring_wire::sequencer::membership::RaftId;
+use folkring_wire::stream::FetchReply;
+
+use crate::log::{RetentionCompletion, WrittenRecord};
+
+/// Every disk job of the log returns a `Result` of this type.
+pub enum Completion {
+    Written(Vec<WrittenRecord>),
+    Loaded { follower: RaftId, entries: Vec<LogEntry> },
+    Fetched { to: NodeId, tag: u64, reply: FetchReply },
+    Retention(RetentionCompletion),
+    ExcerptRead { attempt_id: u64, excerpt: LogExcerpt },
+    HintsRead { to: NodeId, hints: Vec<Hint> },
+}

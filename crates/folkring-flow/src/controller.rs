@@ -1,0 +1,448 @@
+//! The leader's choice of the cluster's credits and their lease.
+//!
+//! The credits suffice for the measured throughput at the *base latency*, which is the lowest recent one, plus a short
+//! queue. At 100,000 writes/s and 15 ms that is 100,000 * (15 + 30) ms = 4,500 credits. While the cluster has capacity,
+//! they allow three times the throughput, and grow with it. Once a proxy, a sequencer or a machine log is saturated, the
+//! throughput stops growing, and the queue before that role stays at 30 ms.
+//!
+//! Replicas apply the log after the acknowledgement, so their backlog is in no latency. It reduces the credits directly.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use folkring_role::Context;
+use folkring_role::pacing::SATURATED_LOAD_PERCENT;
+use folkring_wire::credit::{Demand, Grant};
+use folkring_wire::{Instant, NodeId};
+
+use crate::CreditDivider;
+
+const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
+const HISTORY_DURATION: Duration = Duration::from_secs(2);
+/// A new leader grants nothing for this long, so its predecessor's grants remain while the backlog of the election clears.
+const WARMUP_DURATION: Duration = Duration::from_secs(1);
+/// The queue that a saturated cluster keeps, and in which cancels wait too. Results cluster more
+/// on a long path, so there it is up to the maximum.
+pub const QUEUE_DELAY: Duration = Duration::from_millis(30);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(70);
+/// A higher latency is a queue, not a round trip.
+pub(crate) const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
+/// A write takes about this many ticks without any queue.
+pub(crate) const BASE_LATENCY_TICKS: u32 = 3;
+/// A latency above the target is a queue if a role is saturated, or if it has risen within these bounds in each of this
+/// many samples. A longer round trip raises it in a few large steps.
+const MIN_LATENCY_RISE: Duration = Duration::from_millis(3);
+const MAX_LATENCY_RISE: Duration = Duration::from_millis(40);
+const RISING_SAMPLE_COUNT: usize = 6;
+/// The rate that leases guarantee, in units of the mean throughput: with spare credits, and without.
+pub(crate) const SPARE_RATE_FACTOR: f64 = 2.0;
+const LIMITED_RATE_FACTOR: f64 = 0.75;
+/// The share of the planned requests that passes the stale filter.
+const PLANNED_WRITE_SHARE: f64 = 0.5;
+/// Scarce credits mean an overload if, relative to the throughput before them, the completed writes exceed the first
+/// factor, and the second together with the waiting ones. A leader without a reserve completes no more than before.
+const MIN_OVERLOAD_RATE_FACTOR: f64 = 0.9;
+const OVERLOAD_DEMAND_FACTOR: f64 = 1.3;
+const MAX_LEASE_S: f64 = 1.0;
+/// A standing queue would become the base latency. So while credits are scarce, they periodically allow no queue and
+/// only this share of the throughput, for one sample. The interval is shorter than `HISTORY_DURATION`.
+const DRAIN_RATE_FACTOR: f64 = 0.9;
+const DRAIN_INTERVAL: Duration = Duration::from_millis(1_500);
+/// The credits fall to zero while the replicas' lag rises through this range. Their reports are up to 200 ms old,
+/// and at a lag of 1 s their machine logs stop reporting for them, which stalls every write.
+const REPLICA_LAG_S: std::ops::Range<f64> = 0.3..0.75;
+
+struct Sample {
+    start: Instant,
+    completed_weight: u64,
+    latency: Duration,
+    /// The mean over one latency. After a pause, a single sample would hold only the fastest results.
+    mean_latency: Duration,
+}
+
+/// What the samples say about the cluster.
+#[derive(Default)]
+struct Estimate {
+    mean_weight_per_s: f64,
+    /// The higher of the mean and the latest throughput.
+    peak_weight_per_s: f64,
+    latency: Duration,
+    base_latency: Duration,
+}
+
+pub(crate) fn compute_target_latency(base_latency: Duration) -> Duration {
+    base_latency + base_latency.saturating_sub(QUEUE_DELAY).clamp(QUEUE_DELAY, MAX_QUEUE_DELAY)
+}
+
+impl Estimate {
+    fn compute_target_latency(&self) -> Duration {
+        compute_target_latency(self.base_latency)
+    }
+}
+
+pub struct CreditController {
+    divider: CreditDivider,
+    warmup_end: Instant,
+    samples: VecDeque<Sample>,
+    sample_start: Instant,
+    estimate: Estimate,
+    /// Since when the demand has exceeded the credits, and when it last did.
+    limited_times: Option<(Instant, Instant)>,
+    /// The latency is above the target because of a queue. Leases then guarantee no rate.
+    is_congested: bool,
+    /// Since when the latency has also been far above the target. The queues are then drained, and a latency that
+    /// remains is the new base latency.
+    excess_since: Option<Instant>,
+    /// The previous leader's base latency, and until when it counts.
+    inherited_latency: (Option<Duration>, Instant),
+    /// Set while the load exceeds the plan or saturates a role. A drain does not empty every queue, so the base latency
+    /// would keep rising.
+    base_latency_limit: Option<Duration>,
+    /// The mean throughput before the credits began to limit the load.
+    ordinary_weight_per_s: f64,
+    overloaded_until: Instant,
+    grant: Option<Grant>,
+}
+
+impl CreditController {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            divider: CreditDivider::default(),
+            warmup_end: now + WARMUP_DURATION,
+            samples: VecDeque::new(),
+            sample_start: now,
+            estimate: Estimate::default(),
+            limited_times: None,
+            is_congested: false,
+            excess_since: None,
+            inherited_latency: (None, now + HISTORY_DURATION),
+            base_latency_limit: None,
+            ordinary_weight_per_s: 0.0,
+            overloaded_until: now,
+            grant: None,
+        }
+    }
+
+    /// The grant for each proxy.
+    pub fn grant(&self) -> Option<Grant> {
+        self.grant
+    }
+
+    /// Whether the cluster is slow because the load has risen beyond its capacity, rather than because of a fault.
+    pub fn is_overloaded(&self) -> bool {
+        self.sample_start < self.overloaded_until
+    }
+
+    /// Whether the credits limit the load, or an overload has just ended.
+    pub fn has_scarce_credits(&self) -> bool {
+        self.limited_times.is_some() || self.is_overloaded()
+    }
+
+    /// Whether more writes pass the gateways' filters than the cluster is planned to receive.
+    pub fn exceeds_plan(&self, context: &Context) -> bool {
+        self.estimate.peak_weight_per_s > context.map().layout().plan.load.requests_per_s as f64
+    }
+
+    /// `load_percent` is that of the busiest role.
+    pub fn record_demand(
+        &mut self,
+        context: &mut Context,
+        proxy: NodeId,
+        demand: Demand,
+        load_percent: u8,
+        replica_lag: Duration,
+    ) {
+        self.divider.record_demand(context.now, proxy, demand);
+        if self.samples.is_empty() && demand.base_latency_us > 0 {
+            self.inherited_latency.0 = Some(Duration::from_micros(demand.base_latency_us));
+        }
+        if context.now >= self.sample_start + SAMPLE_PERIOD && self.divider.completions.completed_weight > 0 {
+            let limit =
+                self.base_latency_limit.unwrap_or(QUEUE_DELAY.max(self.estimate.base_latency * 3 / 2));
+            self.base_latency_limit = (self.exceeds_plan(context) || load_percent >= SATURATED_LOAD_PERCENT)
+                .then_some(limit.max(context.get_tick_length() * BASE_LATENCY_TICKS));
+            self.add_sample(context.now);
+            // The samples can be from before the tick was lengthened. The fastest write saves one tick.
+            self.estimate.base_latency =
+                self.estimate.base_latency.max(context.get_tick_length() * (BASE_LATENCY_TICKS - 1));
+            self.detect_congestion(context.now, load_percent);
+        }
+        // The previous leader may have been draining its queue.
+        if demand.has_backlog && self.samples.len() > 1 {
+            self.warmup_end = context.now;
+        }
+        let total = self.compute_total_grant(context, load_percent, replica_lag);
+        context.set_gauge("sequencer_base_latency_us", self.estimate.base_latency.as_micros() as u64);
+        context.set_gauge("sequencer_credits", total.credit_count);
+        self.grant = (context.now >= self.warmup_end).then(|| self.divider.divide_grant(total));
+    }
+
+    fn add_sample(&mut self, now: Instant) {
+        let Demand { completed_weight, latency_sum_us, .. } = self.divider.take_demand(now);
+        let latency = Duration::from_micros(latency_sum_us / completed_weight);
+        self.samples.retain(|sample| now < sample.start + HISTORY_DURATION);
+        self.samples.push_back(Sample {
+            start: std::mem::replace(&mut self.sample_start, now),
+            completed_weight,
+            latency,
+            mean_latency: latency,
+        });
+        let (_, mean_latency) = self.measure_results(latency);
+        self.samples.back_mut().expect("a sample was added").mean_latency = mean_latency;
+        let inherited_latency = self.inherited_latency.0.filter(|_| now < self.inherited_latency.1);
+        let base_latency = self
+            .samples
+            .iter()
+            .map(|sample| sample.mean_latency)
+            .chain(inherited_latency)
+            .chain(self.base_latency_limit)
+            .fold(MAX_BASE_LATENCY, Duration::min);
+        let (mean_weight_per_s, _) = self.measure_results(HISTORY_DURATION);
+        self.estimate = Estimate {
+            mean_weight_per_s,
+            // Results arrive in bursts, so a time below one latency would overstate the throughput.
+            peak_weight_per_s: self.measure_results(latency.max(2 * SAMPLE_PERIOD)).0.max(mean_weight_per_s),
+            latency,
+            base_latency,
+        };
+    }
+
+    fn detect_congestion(&mut self, now: Instant, load_percent: u8) {
+        let latency = self.estimate.latency;
+        let pairs = self.samples.iter().rev().zip(self.samples.iter().rev().skip(1));
+        let rise_count = pairs
+            .take_while(|(later, earlier)| {
+                (MIN_LATENCY_RISE..MAX_LATENCY_RISE).contains(&later.latency.saturating_sub(earlier.latency))
+            })
+            .count();
+        self.is_congested = latency > self.estimate.compute_target_latency()
+            && (self.is_congested
+                || rise_count >= RISING_SAMPLE_COUNT
+                || load_percent >= SATURATED_LOAD_PERCENT
+                || latency > MAX_BASE_LATENCY);
+        if self.is_congested && rise_count >= RISING_SAMPLE_COUNT {
+            self.warmup_end = now;
+        }
+        let is_excessive = self.is_congested && latency > self.estimate.compute_target_latency() * 3 / 2;
+        self.excess_since = is_excessive.then(|| self.excess_since.unwrap_or(now));
+        let is_steady = self
+            .samples
+            .iter()
+            .rev()
+            .nth(RISING_SAMPLE_COUNT / 2)
+            .is_some_and(|earlier| latency.abs_diff(earlier.latency) < MIN_LATENCY_RISE);
+        let has_spare_capacity = self.limited_times.is_none() && load_percent < SATURATED_LOAD_PERCENT;
+        let is_path_longer =
+            is_steady && has_spare_capacity && latency > self.estimate.compute_target_latency();
+        // A grant takes up to one latency to reach the gateways, and its effect another one to be reported.
+        if is_path_longer
+            || self.excess_since.is_some_and(|since| now > since + 2 * (latency + SAMPLE_PERIOD))
+        {
+            self.samples.iter_mut().for_each(|sample| sample.mean_latency = latency);
+            self.inherited_latency.0 = None;
+        }
+    }
+
+    /// Returns the weight per second and the mean latency of the newest samples that cover `min_duration`.
+    fn measure_results(&self, min_duration: Duration) -> (f64, Duration) {
+        if self.samples.is_empty() {
+            return Default::default();
+        }
+        let (mut weight, mut latency_sum_s, mut duration) = (0.0, 0.0, Duration::ZERO);
+        for sample in self.samples.iter().rev() {
+            weight += sample.completed_weight as f64;
+            latency_sum_s += sample.completed_weight as f64 * sample.latency.as_secs_f64();
+            duration = self.sample_start.duration_since(sample.start);
+            if duration >= min_duration {
+                break;
+            }
+        }
+        (weight / duration.as_secs_f64(), Duration::from_secs_f64(latency_sum_s / weight))
+    }
+
+    fn compute_total_grant(&mut self, context: &Context, load_percent: u8, replica_lag: Duration) -> Grant {
+        let Estimate { mean_weight_per_s, peak_weight_per_s, base_latency, .. } = self.estimate;
+        let target_latency = self.estimate.compute_target_latency();
+        let credit_count = (peak_weight_per_s * target_latency.as_secs_f64())
+            .max(context.settings.min_in_flight_requests as f64);
+        let limited_duration =
+            self.track_limitation(context.now, self.divider.sum_weights() as f64 > credit_count);
+        if limited_duration.is_none() && !self.is_overloaded() {
+            self.ordinary_weight_per_s = mean_weight_per_s;
+        } else if let Some(duration) = limited_duration.filter(|&duration| duration >= 2 * SAMPLE_PERIOD)
+            && self.has_load_risen(context.now, duration.max(4 * SAMPLE_PERIOD) + self.estimate.latency)
+        {
+            self.overloaded_until = context.now + DRAIN_INTERVAL;
+        }
+        // The mean lags behind a load that starts, which would otherwise wait for credits although no role is busy.
+        let planned_weight_per_s =
+            PLANNED_WRITE_SHARE * context.map().layout().plan.load.requests_per_s as f64;
+        let rate_factor = if limited_duration.is_some() { LIMITED_RATE_FACTOR } else { SPARE_RATE_FACTOR };
+        let mut leased_weight_per_s = rate_factor * mean_weight_per_s;
+        if load_percent < SATURATED_LOAD_PERCENT {
+            leased_weight_per_s =
+                leased_weight_per_s.max(planned_weight_per_s.min(SPARE_RATE_FACTOR * peak_weight_per_s));
+        }
+        let lease_s = if self.is_congested { MAX_LEASE_S } else { credit_count / leased_weight_per_s };
+
+        let is_draining = self.excess_since.is_some_and(|since| since < self.sample_start)
+            || limited_duration.is_some_and(|duration| {
+                duration >= DRAIN_INTERVAL
+                    && duration.as_micros() % DRAIN_INTERVAL.as_micros()
+                        < (target_latency + 2 * SAMPLE_PERIOD).as_micros()
+            });
+        let lag_factor =
+            (REPLICA_LAG_S.end - replica_lag.as_secs_f64()) / (REPLICA_LAG_S.end - REPLICA_LAG_S.start);
+        let factor = lag_factor.clamp(0.0, 1.0)
+            * if is_draining {
+                DRAIN_RATE_FACTOR * base_latency.div_duration_f64(target_latency)
+            } else {
+                1.0
+            };
+        Grant {
+            credit_count: (credit_count * factor) as u64,
+            lease_us: (lease_s.min(MAX_LEASE_S) * 1e6) as u64,
+            base_latency_us: base_latency.as_micros() as u64,
+        }
+    }
+
+    /// The backlog of a stall raises the latest throughput, but not the mean over a `duration` that includes the stall.
+    fn has_load_risen(&self, now: Instant, duration: Duration) -> bool {
+        let [throughput_factor, waiting_factor] =
+            [self.measure_results(duration).0, self.divider.sum_weights() as f64 / duration.as_secs_f64()]
+                .map(|weight_per_s| weight_per_s / self.ordinary_weight_per_s);
+        // Repeated stalls also make writes wait at the ordinary throughput, but few results arrive during a stall.
+        let mut end = self.sample_start;
+        let is_continuous = now < end + 2 * SAMPLE_PERIOD
+            && self.samples.iter().rev().take(RISING_SAMPLE_COUNT).all(|sample| {
+                let duration_s =
+                    std::mem::replace(&mut end, sample.start).duration_since(sample.start).as_secs_f64();
+                sample.completed_weight as f64 > self.estimate.mean_weight_per_s * duration_s / 2.0
+            });
+        is_continuous
+            && throughput_factor > MIN_OVERLOAD_RATE_FACTOR
+            && (self.is_overloaded() || throughput_factor + waiting_factor > OVERLOAD_DEMAND_FACTOR)
+    }
+
+    /// Returns for how long the credits have limited the load. A gap shorter than two samples does not end that time.
+    fn track_limitation(&mut self, now: Instant, is_limited: bool) -> Option<Duration> {
+        self.limited_times.take_if(|(_, last)| now > *last + 2 * SAMPLE_PERIOD);
+        if is_limited {
+            self.limited_times.get_or_insert((now, now)).1 = now;
+        }
+        self.limited_times.map(|(first, _)| now.duration_since(first))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CreditAccount;
+    use folkring_test_support::build_context;
+    use folkring_wire::{Role, Settings};
+
+    #[test]
+    fn new_leader_with_a_backlog_and_no_result_grants_the_minimum() {
+        let context = &mut build_context(Role::Sequencer, Settings::default());
+        let (mut controller, mut account) =
+            (CreditController::new(context.now), CreditAccount::new(&context.settings));
+        for now_ms in 0..3_000 {
+            context.now = Instant(now_ms * 1_000);
+            controller.record_demand(context, NodeId(1), account.take_demand(100_000), 0, Duration::ZERO);
+        }
+        assert_eq!(controller.grant().unwrap().credit_count, context.settings.min_in_flight_requests as u64);
+    }
+
+    /// After a second without load, 20 writes per millisecond complete in 10 ms each.
+    #[test]
+    fn leases_guarantee_the_rate_of_a_planned_load_soon_after_its_start() {
+        let context = &mut build_context(Role::Sequencer, Settings::default());
+        let mut controller = CreditController::new(context.now);
+        for now_ms in 1_000..1_200 {
+            context.now = Instant(now_ms * 1_000);
+            let demand =
+                Demand { weight: 200, completed_weight: 20, latency_sum_us: 200_000, ..Demand::default() };
+            controller.record_demand(context, NodeId(1), demand, 0, Duration::ZERO);
+        }
+        let grant = controller.grant().unwrap();
+        assert!(grant.credit_count * 1_000 / grant.lease_us >= 20, "{grant:?}");
+    }
+
+    /// The load is 100 writes per millisecond at first, with a latency of 10 ms.
+    #[test]
+    fn burst_is_an_overload_even_without_a_reserve_but_a_loss_of_capacity_is_none() {
+        for (offered_count, completed_count, is_overloaded) in
+            [(150, 100, true), (100, 95, false), (150, 50, false)]
+        {
+            let context = &mut build_context(Role::Sequencer, Settings::default());
+            let (mut controller, mut weight) = (CreditController::new(context.now), 1_000);
+            for now_ms in 0..4_000 {
+                context.now = Instant(now_ms * 1_000);
+                let [offered_weight, completed_weight] =
+                    if now_ms < 3_000 { [100; 2] } else { [offered_count, completed_count] };
+                weight += offered_weight - completed_weight;
+                let latency_sum_us = completed_weight * 10_000;
+                let demand = Demand { weight, completed_weight, latency_sum_us, ..Demand::default() };
+                controller.record_demand(context, NodeId(1), demand, 0, Duration::ZERO);
+            }
+            assert_eq!(controller.is_overloaded(), is_overloaded, "{completed_count} of {offered_count}");
+        }
+    }
+
+    /// From the third second on, the latency rises from 10 to 210 ms, and no drain lowers it.
+    #[test]
+    fn queue_of_a_saturated_role_does_not_become_the_base_latency() {
+        for (load_percent, expected_us) in [(78, 30_000..30_001), (40, 100_000..210_000)] {
+            let context = &mut build_context(Role::Sequencer, Settings::default());
+            let mut controller = CreditController::new(context.now);
+            for now_ms in 0..12_000_u64 {
+                context.now = Instant(now_ms * 1_000);
+                let latency_sum_us = 10_000 + 20 * now_ms.saturating_sub(2_000);
+                let demand =
+                    Demand { weight: 100_000, completed_weight: 1, latency_sum_us, ..Demand::default() };
+                controller.record_demand(context, NodeId(1), demand, load_percent, Duration::ZERO);
+            }
+            assert!(!controller.exceeds_plan(context));
+            let grant = controller.grant().unwrap();
+            assert!(expected_us.contains(&grant.base_latency_us), "{grant:?} at {load_percent}%");
+        }
+    }
+
+    /// One gateway floods a cluster that acknowledges any load after 10 ms, but applies only 100 writes per millisecond.
+    #[test]
+    fn replicas_that_limit_the_throughput_stay_less_than_a_second_behind() {
+        let context = &mut build_context(Role::Sequencer, Settings::default());
+        let (mut controller, mut account) =
+            (CreditController::new(context.now), CreditAccount::new(&context.settings));
+        let (mut admitted_counts, mut backlogs) = (Vec::new(), vec![0_usize; 200]);
+        for now_ms in 0..20_000_usize {
+            context.now = Instant(now_ms as u64 * 1_000);
+            if let Some(admitted_ms) = now_ms.checked_sub(10) {
+                account.record_result(
+                    Instant(admitted_ms as u64 * 1_000),
+                    Duration::from_millis(10),
+                    admitted_counts[admitted_ms],
+                );
+                account.record_leader_result();
+            }
+            account.end_leases(context, false);
+            let (offered_count, mut admitted_count) = (if now_ms < 2_000 { 50 } else { 250 }, 0);
+            while admitted_count < offered_count && account.has_credit() {
+                account.take_credits(context.now, 1);
+                admitted_count += 1;
+            }
+            admitted_counts.push(admitted_count);
+            backlogs.push((backlogs[now_ms + 199] + admitted_count).saturating_sub(100));
+            // The replicas' report is 200 ms old.
+            let replica_lag = Duration::from_millis(backlogs[now_ms] as u64 / 100 + 200);
+            let demand = account.take_demand(250 * (offered_count - admitted_count));
+            controller.record_demand(context, NodeId(1), demand, 0, replica_lag);
+            account.grant = controller.grant().unwrap_or(account.grant);
+        }
+        let (minimum, maximum) = (backlogs[2_500..].iter().min(), backlogs.iter().max());
+        assert!(
+            minimum > Some(&0) && maximum < Some(&80_000),
+            "the backlog ranges from {minimum:?} to {maximum:?}"
+        );
+    }
+}

@@ -1,0 +1,77 @@
+//! How far the replicas' state is behind what their machines have synced.
+//!
+//! The lag is the time in which the log grew from a replica's applied revision to its shard's durable one. With one
+//! replica down or far behind, the slower of the other two therefore counts. With two down, the durable revision stops
+//! too, so there is no lag, and the shard is fenced instead.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use folkring_book::Revision;
+use folkring_wire::Instant;
+
+const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
+const HISTORY_DURATION: Duration = Duration::from_millis(1_500);
+
+#[derive(Default)]
+pub struct ReplicaLagMeter {
+    /// Commit revisions, oldest first.
+    history: VecDeque<(Instant, Revision)>,
+    lag: Duration,
+}
+
+impl ReplicaLagMeter {
+    /// Returns the highest lag of any shard's majority. `shards` yields each replica's applied and durable revision.
+    pub fn measure_lag(
+        &mut self,
+        now: Instant,
+        commit_revision: Revision,
+        shards: impl Iterator<Item = [(Revision, Revision); 3]>,
+    ) -> Duration {
+        if self.history.back().is_some_and(|&(time, _)| now < time + SAMPLE_PERIOD) {
+            return self.lag;
+        }
+        self.history.retain(|&(time, _)| now < time + HISTORY_DURATION);
+        self.history.push_back((now, commit_revision));
+        let find_commit_time = |revision| {
+            let index = self.history.partition_point(|&(_, committed)| committed < revision);
+            self.history.get(index).map_or(now, |&(time, _)| time)
+        };
+        let compute_majority_lag = |replicas: [(Revision, Revision); 3]| {
+            let [applied, durable] = [replicas.map(|replica| replica.0), replicas.map(|replica| replica.1)]
+                .map(|mut revisions| {
+                    revisions.sort_unstable();
+                    revisions[1]
+                });
+            find_commit_time(durable).duration_since(find_commit_time(applied.next()))
+        };
+        self.lag = shards.map(compute_majority_lag).max().unwrap_or_default();
+        self.lag
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The log gains one revision per millisecond, for 5 s.
+    fn measure_lag_ms(list_replicas: fn(u64) -> [(u64, u64); 3]) -> u128 {
+        let mut meter = ReplicaLagMeter::default();
+        for now_ms in 1_000..=6_000 {
+            let shards = [[(now_ms, now_ms); 3], list_replicas(now_ms)];
+            let shards =
+                shards.map(|shard| shard.map(|(applied, durable)| (Revision(applied), Revision(durable))));
+            meter.measure_lag(Instant(now_ms * 1_000), Revision(now_ms), shards.into_iter());
+        }
+        meter.lag.as_millis()
+    }
+
+    #[test]
+    fn only_a_running_majority_has_a_lag() {
+        assert_eq!(measure_lag_ms(|now| [(now, now), (now - 601, now), (now - 901, now)]), 600);
+        assert_eq!(measure_lag_ms(|now| [(now, now), (now, now), (now - 901, now)]), 0);
+        assert_eq!(measure_lag_ms(|now| [(now, now), (now - 601, now), (now - 1_000, now - 1_000)]), 600);
+        assert_eq!(measure_lag_ms(|now| [(now, now), (now, now), (0, 1_000)]), 0);
+        assert_eq!(measure_lag_ms(|now| [(now, now), (0, 1_000), (0, 1_000)]), 0);
+    }
+}

@@ -1,0 +1,438 @@
+//! The gateway's logic: the stale filter, admission, the link to a proxy, and reads.
+//!
+//! The front end authenticates and decodes requests, submits them here, and after each poll drains the
+//! results and the stable batches for the change feed.
+
+mod admission;
+mod calls;
+pub mod intake;
+mod joins;
+mod pages;
+mod paths;
+mod prepared_batch;
+mod proxy_link;
+mod read_plan;
+mod reads;
+mod reply_window;
+mod request;
+mod result_pacer;
+mod stale_filter;
+#[cfg(test)]
+pub(crate) mod tests;
+mod unstable_log;
+
+use std::time::Duration;
+
+use folkring_book::{Refusal, RejectionReason, Revision, UnknownCause, WriteResult};
+use folkring_role::{Context, Pacer, RoleMachine};
+use folkring_stream::{GapPolicy, StreamEvent, Subscriber};
+use folkring_wire::codec::{decode_value, decode_values};
+use folkring_wire::query::{ShardQuery, ShardReply};
+use folkring_wire::status::{FEEDS_GAUGE, REQUESTS_GAUGE, RoleStatus};
+use folkring_wire::task::{PreparedWrite, Response, Submission, Task, TimedResponse};
+use folkring_wire::{Instant, Message, NodeId, StageTimes};
+use rustc_hash::FxHashSet;
+
+pub use self::admission::WriteClass;
+use self::admission::{Admission, QueuedWrite};
+use self::joins::{Attempt, JoinKey, Joins};
+use self::pages::Pages;
+pub use self::pages::{PageKey, exchanges_pages};
+pub use self::prepared_batch::PreparedBatch;
+use self::proxy_link::{Caller, Completion, ProxyLink};
+use self::reads::Reads;
+pub use self::request::{BatchSummary, GatewayOutput, ReadError, ReadRequest, ReadResponse};
+use self::result_pacer::ResultPacer;
+pub use self::result_pacer::STREAMED_TICKET_FLAG;
+pub use self::stale_filter::StaleFilter;
+use self::unstable_log::UnstableLog;
+
+/// Per-request counts, which each poll copies to the node's counters.
+#[derive(Default)]
+struct Statistics {
+    submitted_count: u64,
+    filtered_count: u64,
+    /// Stale proposals that the filter let through.
+    unfiltered_count: u64,
+    overload_refusal_count: u64,
+    joined_count: u64,
+    /// Writes that found no credit.
+    delayed_count: u64,
+}
+
+pub struct Gateway {
+    /// The open feed streams, which the front end counts.
+    pub feed_count: u64,
+    subscriber: Subscriber,
+    unstable_log: UnstableLog,
+    /// Until this time, the revocations in the cluster map are recent enough to serve requests.
+    revocations_valid_until: Instant,
+    filter: StaleFilter,
+    joins: Joins,
+    admission: Admission,
+    /// Readmitted writes whose earlier attempt may have committed.
+    uncertain_tickets: FxHashSet<u64>,
+    queue_timeout_pacer: Pacer,
+    proxy_link: ProxyLink,
+    reads: Reads,
+    pages: Pages,
+    outputs: Vec<GatewayOutput>,
+    result_pacer: ResultPacer,
+    statistics: Statistics,
+}
+
+/// Solvers' snapshots are seconds old, so the filter must cover the same time at any rate. With the default setting, the
+/// largest factor gives 256 MiB.
+fn compute_filter_size(context: &Context) -> usize {
+    let scale = context.map().layout().plan.load.get_request_scale();
+    context.settings.stale_filter_entries * (scale / 2.0).round().clamp(1.0, 4.0) as usize
+}
+
+impl Gateway {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            feed_count: 0,
+            subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
+            unstable_log: UnstableLog::default(),
+            revocations_valid_until: Instant::default(),
+            filter: StaleFilter::new(0, Revision(0)),
+            joins: Joins::default(),
+            admission: Admission::default(),
+            uncertain_tickets: FxHashSet::default(),
+            queue_timeout_pacer: Pacer::default(),
+            proxy_link: ProxyLink::new(context),
+            reads: Reads::default(),
+            pages: Pages::default(),
+            outputs: Vec::new(),
+            result_pacer: ResultPacer::default(),
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// Starts loading the memory that [`Self::submit_write`] reads for the writes of `batch`.
+    pub fn prefetch_batch<T>(&self, batch: &PreparedBatch<T>) {
+        batch.prefetch_contents().iter().for_each(|leg| self.filter.prefetch_entry(leg.offer_id));
+    }
+
+    pub fn submit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
+        self.statistics.submitted_count += 1;
+        if context.now >= self.revocations_valid_until {
+            return self.answer_write(ticket, None, WriteResult::Refused(Refusal::Unavailable));
+        }
+        if self.reject_if_stale(ticket, None, &write) {
+            return;
+        }
+        match self.joins.add_attempt(context, ticket, &write) {
+            Attempt::Joined => self.statistics.joined_count += 1,
+            Attempt::Excess => self.refuse_write(ticket, None),
+            Attempt::First => {
+                let join_key = JoinKey::new(&write);
+                if self.proxy_link.has_credit(context)
+                    && self.admission.try_bypass_queue(context, &self.proxy_link, ticket, &write)
+                {
+                    self.proxy_link.submit_task(
+                        context,
+                        Caller::Write { ticket, join_key },
+                        &Task::Write(write),
+                    );
+                } else if self.admission.try_enqueue(context, ticket, write) {
+                    self.statistics.delayed_count += 1;
+                } else {
+                    self.refuse_write(ticket, join_key);
+                }
+            }
+        }
+    }
+
+    /// Call it once in each turn of the event loop. `is_full` says that the turn has reached
+    /// [`intake::MAX_SUBMISSIONS_PER_POLL`], so that the next one follows without idle time.
+    pub fn record_turn(&mut self, context: &Context, is_full: bool) {
+        self.proxy_link.credits.record_turn(context.now, is_full);
+    }
+
+    pub fn submit_read(&mut self, context: &mut Context, ticket: u64, request: ReadRequest) {
+        if context.now >= self.revocations_valid_until && !matches!(request, ReadRequest::ClusterStatus) {
+            return self.outputs.push(GatewayOutput::Read { ticket, result: Err(ReadError::Unavailable) });
+        }
+        if let Some((read_id, task)) = self.reads.start_read(context, ticket, request) {
+            self.proxy_link.submit_task(context, Caller::Read { read_id }, &task);
+        }
+    }
+
+    /// Like a [`ReadRequest::Scan`], but cached. `is_shared` says that other gateways are likely to read `key` too.
+    pub fn submit_page_read(&mut self, context: &mut Context, ticket: u64, key: PageKey, is_shared: bool) {
+        self.pages.read_page(context, ticket, key, is_shared);
+    }
+
+    /// Call it after each poll.
+    pub fn drain_outputs(&mut self) -> std::vec::Drain<'_, GatewayOutput> {
+        self.outputs.append(&mut self.reads.outputs);
+        self.outputs.append(&mut self.pages.outputs);
+        self.outputs.drain(..)
+    }
+
+    /// Returns the time until writes next leave and a tick's length, or `None` while they leave at once.
+    pub fn find_next_tick(&self, context: &Context) -> Option<(Duration, Duration)> {
+        self.proxy_link.send_pacer.find_next_tick(context)
+    }
+
+    pub fn is_ready(&self, context: &Context) -> bool {
+        self.subscriber.is_current(context)
+    }
+
+    fn reject_if_stale(&mut self, ticket: u64, join_key: Option<JoinKey>, write: &PreparedWrite) -> bool {
+        let Some(rejection) = self.filter.find_rejection(write) else { return false };
+        self.statistics.filtered_count += 1;
+        self.answer_write(ticket, join_key, WriteResult::Rejected(rejection));
+        true
+    }
+
+    fn refuse_write(&mut self, ticket: u64, join_key: Option<JoinKey>) {
+        self.statistics.overload_refusal_count += 1;
+        self.answer_write(ticket, join_key, WriteResult::Refused(Refusal::Overloaded));
+    }
+
+    /// Completes a write that was not admitted.
+    fn answer_write(&mut self, ticket: u64, join_key: Option<JoinKey>, result: WriteResult) {
+        self.complete_write(ticket, join_key, result, StageTimes::default());
+    }
+
+    /// `join_key` is set if retries may have joined the write.
+    fn complete_write(
+        &mut self,
+        ticket: u64,
+        join_key: Option<JoinKey>,
+        mut result: WriteResult,
+        stage_times: StageTimes,
+    ) {
+        if self.uncertain_tickets.remove(&ticket) && matches!(result, WriteResult::Refused(_)) {
+            result = WriteResult::Unknown(UnknownCause::Timeout);
+        }
+        if let Some(key) = join_key {
+            self.joins.record_result(key, &result);
+        }
+        self.outputs.push(GatewayOutput::Write { ticket, result, stage_times });
+    }
+
+    fn handle_responses(&mut self, context: &mut Context, from: NodeId, responses: &[u8]) {
+        // An empty message says that committed results wait for the shards. A resend would only load those further.
+        let (mut has_reached_leader, mut stage_times) = (responses.is_empty(), StageTimes::default());
+        for (task_id, new_times, response) in decode_values::<TimedResponse>(responses) {
+            stage_times = new_times.unwrap_or(stage_times);
+            has_reached_leader |=
+                matches!(response, Response::Revision { .. } | Response::Write(WriteResult::Committed(_)));
+            if let Some(completion) = self.proxy_link.complete_task(context, task_id, response, stage_times) {
+                self.handle_completion(context, completion);
+            }
+        }
+        if has_reached_leader {
+            self.proxy_link.credits.record_leader_result();
+            self.proxy_link.paths.record_progress(context, from);
+        }
+    }
+
+    fn handle_completion(
+        &mut self,
+        context: &mut Context,
+        Completion { caller, response, stage_times, submission }: Completion,
+    ) {
+        if let Caller::Write { ticket, .. } = caller {
+            self.admission.record_completion(ticket);
+        }
+        let (ticket, join_key, result) = match (caller, response) {
+            (Caller::Write { ticket, join_key }, Response::Write(result)) => (ticket, join_key, result),
+            (Caller::Write { ticket, .. }, Response::TooManyWants { want_count, may_have_committed }) => {
+                let (_, Task::Write(write)) = decode_value::<Submission>(&submission) else {
+                    unreachable!("the task of Caller::Write is a write")
+                };
+                self.uncertain_tickets.extend(may_have_committed.then_some(ticket));
+                return self.readmit_write(
+                    context,
+                    ticket,
+                    PreparedWrite { reply_want_count: want_count, ..write },
+                );
+            }
+            (Caller::JoinCheck { check_id }, response) => {
+                return self.joins.record_check(check_id, &response);
+            }
+            (Caller::Read { read_id }, response) => {
+                return self.reads.handle_proxy_response(context, read_id, response);
+            }
+            _ => return,
+        };
+        if let WriteResult::Rejected(rejection) = &result
+            && rejection.leg_index.is_some()
+        {
+            let is_stale =
+                matches!(rejection.reason(), RejectionReason::StaleVersion | RejectionReason::OfferClosed);
+            self.statistics.unfiltered_count += u64::from(is_stale);
+        }
+        self.complete_write(ticket, join_key, result, stage_times);
+    }
+
+    /// Queues a write that a proxy has returned for its [`reply_size`].
+    fn readmit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
+        context.count_event("gateway_readmitted_writes");
+        let join_key = JoinKey::new(&write);
+        if !self.admission.try_enqueue(context, ticket, write) {
+            self.refuse_write(ticket, join_key);
+        }
+    }
+
+    fn follow_log(&mut self, context: &mut Context) {
+        while let Some(event) = self.subscriber.take_event() {
+            match event {
+                StreamEvent::Batch(batch) => {
+                    self.proxy_link.send_pacer.observe_entry(context, &batch);
+                    self.unstable_log.append_batch(batch, context.settings.max_uncommitted_bytes);
+                }
+                StreamEvent::Started(position) => self.unstable_log.restart_at(position),
+                StreamEvent::Truncated => self.subscriber.restart_at(None, None),
+            }
+        }
+        self.apply_stable_log(context);
+        self.subscriber.poll(context);
+        if self.is_ready(context) {
+            self.revocations_valid_until = context.now + context.settings.revocation_timeout();
+        }
+    }
+
+    fn apply_stable_log(&mut self, context: &Context) {
+        let stable_revision = self.subscriber.stable_revision();
+        self.reads.commit_revision = self.reads.commit_revision.max(stable_revision);
+        if let Some(position) = self.unstable_log.take_stable_start(stable_revision) {
+            self.filter = StaleFilter::new(compute_filter_size(context), position.revision);
+            self.outputs.push(GatewayOutput::FeedStarted(position.revision));
+        }
+        while let Some(batch) = self.unstable_log.take_stable_batch(stable_revision) {
+            if self.filter.entry_count() != compute_filter_size(context) {
+                self.filter = StaleFilter::new(compute_filter_size(context), batch.previous.revision);
+            }
+            let summary = self.filter.apply_batch(&batch);
+            self.outputs.push(GatewayOutput::Batch(batch, summary));
+        }
+    }
+
+    fn admit_queued_writes(&mut self, context: &mut Context) {
+        self.proxy_link.credits.end_leases(context, self.admission.get_queued_weight() > 0);
+        let interval = context.settings.proposal_queue_timeout() / 16;
+        if self.admission.get_queued_weight() > 0 && self.queue_timeout_pacer.poll_periodic(context, interval)
+        {
+            for queued in self.admission.remove_timed_out(context) {
+                self.refuse_write(queued.ticket, JoinKey::new(&queued.write));
+            }
+        }
+        while let Some(QueuedWrite { ticket, write, .. }) =
+            self.admission.take_next(context, &self.proxy_link)
+        {
+            let join_key = JoinKey::new(&write);
+            if !self.reject_if_stale(ticket, join_key, &write) {
+                self.proxy_link.submit_task(context, Caller::Write { ticket, join_key }, &Task::Write(write));
+            }
+        }
+    }
+}
+
+impl RoleMachine for Gateway {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        match message {
+            Message::Responses { origin, sequence, grant, responses }
+                if origin.incarnation == context.incarnation =>
+            {
+                self.proxy_link.credits.grant = grant.unwrap_or(self.proxy_link.credits.grant);
+                self.proxy_link.detect_loss(from, sequence);
+                self.handle_responses(context, from, &responses);
+            }
+            Message::ProxyIncarnation { origin, incarnation }
+                if origin.incarnation == context.incarnation =>
+            {
+                self.proxy_link.handle_proxy_incarnation(context, from, incarnation);
+            }
+            Message::PathProbed { origin, tag, has_leader, own_delay }
+                if origin.incarnation == context.incarnation =>
+            {
+                self.proxy_link.handle_probe_reply(context, from, tag, has_leader, own_delay);
+            }
+            // This gateway would accept the page from a replica of its own, earlier generation.
+            Message::Query { tag, generation, .. }
+                if context.map().version < generation.first_map_version() =>
+            {
+                context.send_message(from, Message::QueryReply { tag, reply: ShardReply::Unavailable });
+            }
+            Message::Query { tag, revision, query: ShardQuery::Scan(scan), .. } => {
+                self.pages.handle_query(context, from, tag, PageKey { revision, scan });
+            }
+            Message::QueryReply { tag, reply } if self.pages.is_fetching(tag) => {
+                self.pages.handle_reply(context, tag, reply)
+            }
+            Message::QueryReply { tag, .. }
+            | Message::Status { tag, .. }
+            | Message::AdminReply { tag, .. } => {
+                self.reads.handle_reply(context, from, tag, message);
+            }
+            Message::FetchedLog { tag, .. } if !self.subscriber.is_fetching(tag) => {
+                self.reads.handle_reply(context, from, tag, message)
+            }
+            Message::Leader { leader, .. } => {
+                self.reads.handle_leader(context, from, leader);
+                self.subscriber.handle_message(context, from, message);
+            }
+            message => self.subscriber.handle_message(context, from, message),
+        }
+    }
+
+    fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
+        self.subscriber.handle_link_down(peer);
+        self.proxy_link.handle_link_down(context, peer);
+        self.reads.handle_link_down(context, peer);
+        self.pages.handle_peer_failure(context, peer);
+    }
+
+    fn poll(&mut self, context: &mut Context) {
+        self.follow_log(context);
+        for completion in self.proxy_link.handle_timeouts(context) {
+            self.handle_completion(context, completion);
+        }
+        self.admit_queued_writes(context);
+        self.proxy_link.queued_weight = self.admission.get_queued_weight();
+        if let Some(check_id) = self.joins.poll_check(context) {
+            self.proxy_link.submit_task(
+                context,
+                Caller::JoinCheck { check_id },
+                &Task::ReadRevocationVersion,
+            );
+        }
+        self.joins.release_results(context, &mut self.outputs);
+        if self.proxy_link.send_due_batch(context) {
+            self.joins.shrink_storage();
+        }
+        self.proxy_link.probe_paths(context);
+        self.reads.poll(context);
+        self.pages.poll(context, &mut self.reads);
+        let is_busy = self.find_next_tick(context).is_some();
+        self.result_pacer.pace_results(context, &mut self.outputs, is_busy);
+    }
+
+    fn publish_counters(&self, context: &mut Context) {
+        context.set_gauge(REQUESTS_GAUGE, self.statistics.submitted_count);
+        context.set_gauge(FEEDS_GAUGE, self.feed_count);
+        context.set_gauge("gateway_stale_filtered", self.statistics.filtered_count);
+        context.set_gauge("gateway_stale_unfiltered", self.statistics.unfiltered_count);
+        context.set_gauge("gateway_overload_refusals", self.statistics.overload_refusal_count);
+        context.set_gauge("gateway_joined_retries", self.statistics.joined_count);
+        context.set_gauge("gateway_admission_window", self.proxy_link.credits.get_credit_count() as u64);
+        context.set_gauge("gateway_delayed_writes", self.statistics.delayed_count);
+        context.set_gauge("gateway_queued_requests", self.admission.get_queued_weight() as u64);
+    }
+
+    fn get_status(&self, context: &Context) -> RoleStatus {
+        RoleStatus::from_problem(
+            self.reads.commit_revision,
+            (!self.is_ready(context)).then_some("waiting for the log"),
+        )
+    }
+
+    fn get_health_recipient(&self, context: &Context) -> Option<NodeId> {
+        self.subscriber.get_upstream(context)
+    }
+}

@@ -1,0 +1,175 @@
+//! Rejects proposals that name a version which the feed has shown to be superseded.
+//!
+//! The retry of a cleared loop also names superseded versions. So the filter remembers the id of every loop
+//! after a floor revision, and rejects only if all writes since the named version are above that floor and
+//! this id is not among them. The offer table may forget anything: that only lets a proposal through.
+
+use folkring_book::store::prefetch_address;
+use folkring_book::{
+    Leg, OfferId, OfferStatus, Operation, Rejection, RejectionCause, Revision, VersionCheck,
+};
+use folkring_wire::batch::{Change, CommittedBatch, Detail, LoggedRequest};
+use folkring_wire::task::PreparedWrite;
+use rustc_hash::FxHashSet;
+
+use crate::BatchSummary;
+
+/// One cache line.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Entry {
+    offer_id: OfferId,
+    /// Every write since this version is at `first_revision` or later.
+    base_version: Revision,
+    first_revision: Revision,
+    version: Revision,
+    /// The last edit seen, or 0.
+    terms_version: Revision,
+    remaining_quantity: u64,
+    status: OfferStatus,
+}
+
+/// The table grows in pages, so that an idle gateway stays small and no resize ever pauses a busy one.
+const PAGE_ENTRY_COUNT: usize = 256;
+/// Changes are applied in groups of this size. Their cache and TLB misses overlap only in a loop that does
+/// nothing else; see `journal/role-limits.md`.
+const GROUP_CHANGE_COUNT: usize = 256;
+
+pub struct StaleFilter {
+    entry_count: usize,
+    /// Direct-mapped by offer id.
+    pages: Vec<Option<Box<[Entry; PAGE_ENTRY_COUNT]>>>,
+    /// Fingerprints of loop ids: the current segment and the previous one.
+    loop_ids: [FxHashSet<u32>; 2],
+    /// The revision after which each segment starts. The second is the floor.
+    segment_starts: [Revision; 2],
+    segment_capacity: usize,
+    /// Each change with its revision and whether it is an edit. Empty between batches.
+    pending_changes: Vec<(Revision, Change, bool)>,
+    pending_loop_ids: Vec<u32>,
+}
+
+impl StaleFilter {
+    /// The filter must see every batch after `start`. An `entry_count` of 0 disables it.
+    pub fn new(entry_count: usize, start: Revision) -> Self {
+        Self {
+            entry_count,
+            pages: vec![None; entry_count.div_ceil(PAGE_ENTRY_COUNT)],
+            loop_ids: Default::default(),
+            segment_starts: [start; 2],
+            segment_capacity: entry_count / 5,
+            pending_changes: Vec::new(),
+            pending_loop_ids: Vec::new(),
+        }
+    }
+
+    pub fn entry_count(&self) -> usize {
+        self.entry_count
+    }
+
+    /// Returns the page index and the index within the page.
+    fn locate_entry(&self, offer_id: OfferId) -> (usize, usize) {
+        let hash = offer_id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let index = ((hash * (self.pages.len() * PAGE_ENTRY_COUNT) as u64) >> 32) as usize;
+        (index / PAGE_ENTRY_COUNT, index % PAGE_ENTRY_COUNT)
+    }
+
+    fn get_entry(&self, offer_id: OfferId) -> Option<&Entry> {
+        let (page_index, index) = self.locate_entry(offer_id);
+        Some(&self.pages.get(page_index)?.as_ref()?[index])
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_entry(&self, offer_id: OfferId) {
+        if let Some(entry) = self.get_entry(offer_id) {
+            prefetch_address(entry);
+        }
+    }
+
+    /// Also summarizes `batch`, so that a gateway without feed subscribers decodes it only here.
+    pub fn apply_batch(&mut self, batch: &CommittedBatch) -> BatchSummary {
+        let mut summary = BatchSummary::default();
+        batch.visit_transactions(|transaction| {
+            let is_loop = matches!(transaction.detail, Detail::Loop { .. });
+            summary.loop_count += u64::from(is_loop);
+            summary.change_count += transaction.changes.len() as u64;
+            if self.pages.is_empty() {
+                return;
+            }
+            if is_loop && let Some(request) = &transaction.request {
+                self.pending_loop_ids.push(request.fingerprint);
+            }
+            let is_edit = matches!(transaction.detail, Detail::Terms(_));
+            let changes = transaction.changes.iter().filter(|change| change.previous_version.0 != 0);
+            self.pending_changes.extend(changes.map(|change| (transaction.revision, *change, is_edit)));
+            if self.pending_changes.len() >= GROUP_CHANGE_COUNT {
+                self.record_pending_changes();
+            }
+        });
+        self.record_pending_changes();
+        self.loop_ids[0].extend(self.pending_loop_ids.drain(..));
+        if self.loop_ids[0].len() > self.segment_capacity {
+            self.loop_ids.swap(0, 1);
+            self.loop_ids[0].clear();
+            self.segment_starts = [batch.position.revision, self.segment_starts[0]];
+        }
+        summary
+    }
+
+    fn record_pending_changes(&mut self) {
+        let mut changes = std::mem::take(&mut self.pending_changes);
+        changes.iter().for_each(|(_, change, _)| self.prefetch_entry(change.offer_id));
+        changes.drain(..).for_each(|change| self.record_change(change));
+        self.pending_changes = changes;
+    }
+
+    fn record_change(&mut self, (revision, change, is_edit): (Revision, Change, bool)) {
+        let (page_index, index) = self.locate_entry(change.offer_id);
+        let page =
+            self.pages[page_index].get_or_insert_with(|| Box::new([Entry::default(); PAGE_ENTRY_COUNT]));
+        let entry = &mut page[index];
+        if entry.offer_id != change.offer_id {
+            *entry = Entry { offer_id: change.offer_id, ..Entry::default() };
+        }
+        if entry.first_revision <= self.segment_starts[1] {
+            (entry.base_version, entry.first_revision) = (change.previous_version, revision);
+        }
+        if is_edit {
+            entry.terms_version = revision;
+        }
+        entry.version = revision;
+        entry.status = change.status;
+        entry.remaining_quantity = change.quantity - change.filled_quantity;
+    }
+
+    pub(crate) fn find_rejection(&self, write: &PreparedWrite) -> Option<Rejection> {
+        let Operation::Propose(proposal) = &write.request.operation else { return None };
+        let mut legs = proposal.legs.iter().enumerate();
+        let rejection =
+            legs.find_map(|(index, leg)| Some(self.check_leg(leg, proposal.version_check)?.with_leg(index)))?;
+        let fingerprint = LoggedRequest::from(write.digest).fingerprint;
+        (!self.loop_ids.iter().any(|ids| ids.contains(&fingerprint))).then_some(rejection)
+    }
+
+    fn check_leg(&self, leg: &Leg, version_check: VersionCheck) -> Option<Rejection> {
+        let entry = self.get_entry(leg.offer_id)?;
+        if entry.offer_id != leg.offer_id || leg.version >= entry.version {
+            return None;
+        }
+        let floor = self.segment_starts[1];
+        if leg.version < floor && (leg.version < entry.base_version || entry.first_revision <= floor) {
+            return None;
+        }
+        let (cause, remaining_quantity) = if entry.status != OfferStatus::Open {
+            (RejectionCause::OfferClosed { status: entry.status }, 0)
+        } else if leg.version < version_check.select_oldest_version(entry.version, entry.terms_version) {
+            (RejectionCause::StaleVersion { version: leg.version }, entry.remaining_quantity)
+        } else {
+            return None;
+        };
+        Some(Rejection {
+            current: Some((entry.version, remaining_quantity)),
+            ..Rejection::new(cause).with_offer(leg.offer_id)
+        })
+    }
+}

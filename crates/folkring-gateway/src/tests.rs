@@ -1,0 +1,178 @@
+use folkring_book::*;
+use folkring_role::Action;
+use folkring_test_support::log::encode_batch;
+use folkring_test_support::{build_context, prepare_proposal, prepare_write};
+use folkring_wire::batch::{Change, Detail, Transaction};
+use folkring_wire::codec::encode_value;
+use folkring_wire::task::Submission;
+use folkring_wire::{Instant, Role, Settings};
+
+use super::*;
+
+/// Commits `write` as a partial fill of offer 1.
+fn apply_loop(filter: &mut StaleFilter, write: &PreparedWrite, previous_version: u64, revision: u64) {
+    let (previous_version, revision) = (Revision(previous_version), Revision(revision));
+    let offer_id = OfferId::new(Revision(1), Slot(0));
+    let change = Change {
+        offer_id,
+        previous_version,
+        quantity: 9,
+        filled_quantity: 2,
+        fill_quantity: 2,
+        status: OfferStatus::Open,
+    };
+    let transaction = Transaction {
+        revision,
+        request: Some(write.digest.into()),
+        changes: [change][..].into(),
+        detail: Detail::Loop { body: &[] },
+    };
+    filter.apply_batch(&encode_batch(&[transaction], 0));
+}
+
+#[test]
+fn filter_rejects_a_loser_but_not_the_retry_of_the_winner_or_a_same_terms_leg() {
+    let mut filter = StaleFilter::new(1024, Revision(10));
+    let winner = prepare_proposal("fleet", "winner", 5, VersionCheck::Exact);
+    apply_loop(&mut filter, &winner, 5, 11);
+    assert_eq!(filter.find_rejection(&winner), None);
+    assert_eq!(filter.find_rejection(&prepare_proposal("fleet", "loser", 5, VersionCheck::SameTerms)), None);
+    let rejection =
+        filter.find_rejection(&prepare_proposal("fleet", "loser", 5, VersionCheck::Exact)).unwrap();
+    assert_eq!((rejection.leg_index, rejection.current), (Some(0), Some((Revision(11), 7))));
+    // The write that superseded version 4 precedes the filter, and may have carried this id.
+    assert_eq!(filter.find_rejection(&prepare_proposal("fleet", "earlier", 4, VersionCheck::Exact)), None);
+}
+
+#[test]
+fn filter_passes_a_retry_after_it_has_forgotten_the_id() {
+    let mut filter = StaleFilter::new(10, Revision(4));
+    let writes: Vec<_> = (5..40)
+        .map(|version| prepare_proposal("fleet", &version.to_string(), version, VersionCheck::Exact))
+        .collect();
+    for (index, version) in (5..40).enumerate() {
+        apply_loop(&mut filter, &writes[index], version, version + 1);
+        assert!(writes[..=index].iter().all(|write| filter.find_rejection(write).is_none()));
+    }
+}
+
+/// A gateway that serves requests without a log stream.
+fn build_gateway(context: &Context) -> Gateway {
+    Gateway { revocations_valid_until: Instant::NEVER, ..Gateway::new(context) }
+}
+
+fn poll_submits(gateway: &mut Gateway, context: &mut Context, now_ms: u64) -> Vec<(NodeId, Submission)> {
+    context.now = Instant(now_ms * 1000);
+    gateway.poll(context);
+    let mut submits = Vec::new();
+    for action in context.drain_actions() {
+        if let Action::Send { to, message: Message::Submit { submissions, .. } } = action {
+            submits.extend(decode_values(&submissions).map(|submission| (to, submission)));
+        }
+    }
+    submits
+}
+
+#[test]
+fn refusal_of_a_resend_is_reported_as_unknown() {
+    let context = &mut build_context(Role::Gateway, Settings::default());
+    let gateway = &mut build_gateway(context);
+    gateway.submit_write(context, 7, prepare_proposal("fleet", "id", 5, VersionCheck::Exact));
+    let first = poll_submits(gateway, context, 0).remove(0);
+    let second = poll_submits(gateway, context, 300).remove(0);
+    assert!(first.0 != second.0 && first.1 == second.1);
+    let refusal = Response::Write(WriteResult::Refused(Refusal::Overloaded));
+    gateway.handle_responses(context, second.0, &encode_value(&(second.1.0, None::<()>, refusal)));
+    assert!(matches!(
+        gateway.drain_outputs().as_slice(),
+        [GatewayOutput::Write { ticket: 7, result: WriteResult::Unknown(_), .. }]
+    ));
+}
+
+#[test]
+fn a_flooding_fleet_delays_neither_a_cancel_nor_another_fleet() {
+    let settings = Settings {
+        min_in_flight_requests: 2,
+        max_in_flight_requests: 2,
+        max_queued_requests: 10,
+        ..Settings::default()
+    };
+    let context = &mut build_context(Role::Gateway, settings);
+    let gateway = &mut build_gateway(context);
+    for ticket in 0..100 {
+        gateway.submit_write(
+            context,
+            ticket,
+            prepare_proposal("flood", &ticket.to_string(), 5, VersionCheck::Exact),
+        );
+    }
+    let other = prepare_proposal("other", "id", 5, VersionCheck::Exact);
+    let cancel = prepare_write("trader", "id", Operation::CancelAll { member_id: MemberId(1) });
+    gateway.submit_write(context, 100, other.clone());
+    gateway.submit_write(context, 101, cancel.clone());
+    let submits = poll_submits(gateway, context, 0);
+    assert_eq!(gateway.drain_outputs().count(), 88);
+    assert_eq!(submits[2].1.1, Task::Write(cancel));
+    for (proxy, (task_id, _)) in submits {
+        gateway.handle_responses(
+            context,
+            proxy,
+            &encode_value(&(task_id, None::<()>, Response::ResultNotFound)),
+        );
+    }
+    assert_eq!(poll_submits(gateway, context, 1)[1].1.1, Task::Write(other));
+}
+
+fn respond(gateway: &mut Gateway, context: &mut Context, submit: &(NodeId, Submission), response: Response) {
+    gateway.handle_responses(context, submit.0, &encode_value(&(submit.1.0, None::<()>, response)));
+}
+
+#[test]
+fn retry_joins_only_an_equal_write_that_is_no_dry_run() {
+    let context = &mut build_context(Role::Gateway, Settings::default());
+    let gateway = &mut build_gateway(context);
+    let write = prepare_proposal("fleet", "id", 5, VersionCheck::Exact);
+    let Operation::Propose(proposal) = write.request.operation.clone() else { unreachable!() };
+    let dry_run = prepare_write("fleet", "id", Operation::Propose(Proposal { dry_run: true, ..proposal }));
+    let other_token = folkring_wire::map::Authorization { revocation_version: 0, token_fingerprint: 9 };
+    let distinct_writes = [
+        write.clone(),
+        write.clone().with_authorization(other_token),
+        prepare_proposal("fleet", "id", 6, VersionCheck::Exact),
+        prepare_proposal("other", "id", 5, VersionCheck::Exact),
+        dry_run.clone(),
+        dry_run,
+    ];
+    for (ticket, write) in (0..).zip(distinct_writes.iter().chain([&write; 9])) {
+        gateway.submit_write(context, ticket, write.clone());
+    }
+    let tasks = poll_submits(gateway, context, 0).into_iter().map(|(_, (_, task))| task);
+    assert!(tasks.eq(distinct_writes.into_iter().map(Task::Write).chain([Task::ReadRevocationVersion])));
+}
+
+#[test]
+fn joined_retry_gets_the_result_only_after_the_leader_has_ruled_out_a_revocation() {
+    let commit = WriteResult::Committed(Commit { revision: Revision(1), effect: Effect::CancelledAll });
+    let refusal = WriteResult::Refused(Refusal::Unavailable);
+    let build_check =
+        |revocation_version| Response::Revision { commit_revision: Revision(1), revocation_version };
+    let failed_check = Response::Write(refusal.clone());
+    for (check, expected) in [(build_check(0), &commit), (build_check(7), &refusal), (failed_check, &refusal)]
+    {
+        let context = &mut build_context(Role::Gateway, Settings::default());
+        let gateway = &mut build_gateway(context);
+        for ticket in [2, 4] {
+            gateway.submit_write(context, ticket, prepare_proposal("fleet", "id", 5, VersionCheck::Exact));
+        }
+        let steps = [(Response::Write(commit.clone()), 2, &commit), (check, 4, expected)];
+        for (submit, (response, expected_ticket, expected)) in
+            poll_submits(gateway, context, 0).iter().zip(steps)
+        {
+            respond(gateway, context, submit, response);
+            assert!(poll_submits(gateway, context, 1).is_empty());
+            let outputs: Vec<_> = gateway.drain_outputs().collect();
+            let [GatewayOutput::Write { ticket, result, .. }] = &outputs[..] else { panic!("{outputs:?}") };
+            assert_eq!((*ticket, result), (expected_ticket, expected));
+        }
+    }
+}

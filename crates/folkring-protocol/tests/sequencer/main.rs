@@ -1,0 +1,6 @@
+//! Tests of the sequencers alone, on the in-memory network of `group`.
+
+mod durability;
+mod elections;
+pub(crate) mod group;
+mod old_disks;

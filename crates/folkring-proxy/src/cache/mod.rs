@@ -1,0 +1,261 @@
+//! A partial copy of the book and of recent request ids, with which a proxy validates without a shard.
+//!
+//! Every answer holds at the cache's revision, so the certifier treats it like a replica's. What the cache lacks is
+//! unknown, never missing. [`crate::follower`] supplies it with the log. See `journal/proxy-cache.md`.
+
+mod ids;
+mod offers;
+#[cfg(test)]
+mod tests;
+mod warming;
+
+use std::collections::VecDeque;
+
+use folkring_book::store::{decode_leg_terms, decode_terms};
+use folkring_book::{OfferId, RequestKey, Revision, UnixMillis};
+use folkring_role::Context;
+use folkring_wire::batch::{
+    Change, CommittedBatch, Control, Detail, LoggedTerms, Position, Transaction, TransactionReader,
+};
+use folkring_wire::validation::{Answer, Check};
+use folkring_wire::{ClusterMap, Settings};
+
+use self::ids::{IdFilter, TimedId};
+use self::offers::OfferTable;
+use self::warming::Warming;
+
+/// Nearly every proposal and retry that names a closed offer arrives within this time.
+const CLOSED_RETENTION_MS: u64 = 15_000;
+const MARK_INTERVAL_MS: u64 = 250;
+/// Request ids may use the budget divided by this.
+const ID_BUDGET_DIVISOR: usize = 16;
+/// Changes whose offers are prefetched together.
+const PREFETCH_GROUP_SIZE: usize = 64;
+
+/// A batch of which only the first transactions are applied.
+#[derive(Clone, Copy)]
+struct PartialBatch {
+    position: Position,
+    applied_revision: Revision,
+    applied_bytes: usize,
+}
+
+pub struct Cache {
+    /// After the last batch that is wholly applied.
+    position: Position,
+    partial_batch: Option<PartialBatch>,
+    log_time: UnixMillis,
+    max_bytes: usize,
+    fill_retention_ms: u64,
+    offers: OfferTable,
+    ids: IdFilter,
+    /// Each states that no transaction after the revision has an earlier log time.
+    time_marks: VecDeque<(Revision, UnixMillis)>,
+    warming: Warming,
+}
+
+/// The revision, the change, and whether it is a post or an edit.
+type LoggedChange = (Revision, Change, bool);
+
+impl Cache {
+    /// Creates an empty cache that continues after `position`.
+    pub fn new(position: Position, map: &ClusterMap, settings: &Settings, max_bytes: usize) -> Self {
+        Self {
+            position,
+            partial_batch: None,
+            log_time: 0,
+            max_bytes,
+            fill_retention_ms: settings.fill_retention_ms,
+            offers: OfferTable::new(max_bytes - max_bytes / ID_BUDGET_DIVISOR, position.revision),
+            ids: IdFilter::default(),
+            time_marks: VecDeque::new(),
+            warming: Warming::new(map),
+        }
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Of the last applied transaction.
+    pub fn revision(&self) -> Revision {
+        self.partial_batch.map_or(self.position.revision, |partial| partial.applied_revision)
+    }
+
+    /// A log that contains this position also contains every applied transaction.
+    pub fn get_covering_position(&self) -> Position {
+        self.partial_batch.map_or(self.position, |partial| partial.position)
+    }
+
+    pub fn log_time(&self) -> UnixMillis {
+        self.log_time
+    }
+
+    /// For a new cache that will be nearly full. It then never allocates memory for offers again.
+    pub fn reserve_memory(&mut self, advise_memory: folkring_role::context::MemoryAdvisor) {
+        self.offers.reserve_memory(advise_memory);
+    }
+
+    pub fn reserved_bytes(&self) -> usize {
+        self.offers.reserved_bytes
+    }
+
+    /// False if only a new cache can use `max_bytes`: reserved memory has a fixed size, and evicted offers do not return.
+    pub fn can_adopt_budget(&self, max_bytes: usize) -> bool {
+        let is_limited = self.reserved_bytes() > 0 || self.offers.eviction_count > 0;
+        max_bytes >= self.reserved_bytes() && !(is_limited && max_bytes > self.max_bytes)
+    }
+
+    pub fn set_max_bytes(&mut self, max_bytes: usize) {
+        self.max_bytes = max_bytes;
+        self.offers.set_max_bytes(max_bytes - max_bytes / ID_BUDGET_DIVISOR);
+    }
+
+    /// False if the cache must start again after `batch`. A new generation may have dropped transactions that the cache
+    /// has applied, and after a rewind of the log time every new id would be before the floor.
+    pub fn can_apply_batch(&self, batch: &CommittedBatch) -> bool {
+        batch.previous == self.position && !batch.starts_generation() && batch.log_time >= self.log_time
+    }
+
+    pub fn apply_batch(&mut self, batch: &CommittedBatch) {
+        self.apply_transactions(batch, usize::MAX);
+    }
+
+    /// Applies the next `max_count` transactions of `batch`, and returns whether it has ended. Otherwise the next call
+    /// must pass the same `batch`, which is neither a slice nor the projection for gateways.
+    pub fn apply_transactions(&mut self, batch: &CommittedBatch, max_count: usize) -> bool {
+        assert!(self.can_apply_batch(batch), "{:?} does not continue {:?}", batch.position, self.position);
+        let (mut group, mut terms) =
+            (Vec::with_capacity(PREFETCH_GROUP_SIZE), Vec::with_capacity(PREFETCH_GROUP_SIZE));
+        let mut ids = Vec::with_capacity(max_count.min(batch.transactions.len() / 32));
+        let (mut reader, mut transaction) =
+            (TransactionReader::new(&batch.transactions), Transaction::create_empty());
+        if let Some(partial) = self.partial_batch.take() {
+            assert_eq!(partial.position, batch.position, "a partly applied batch must be completed");
+            reader =
+                reader.resume_after(partial.applied_revision, &batch.transactions[partial.applied_bytes..]);
+        }
+        for _ in 0..max_count.max(1) {
+            if reader.overwrite_transaction(&mut transaction).is_none() {
+                break;
+            }
+            if let Some(request) = &transaction.request {
+                if let Some(id) = TimedId::from_request(request) {
+                    ids.push(id);
+                }
+            } else {
+                let revision = transaction.revision;
+                assert!(
+                    matches!(transaction.detail, Detail::CloseOffers),
+                    "revision {revision} lacks its id"
+                );
+            }
+            let has_terms = matches!(transaction.detail, Detail::Terms(_));
+            if let Detail::Terms(new_terms) = &transaction.detail {
+                terms.push(*new_terms);
+            }
+            for change in &transaction.changes {
+                group.push((transaction.revision, *change, has_terms));
+                if group.len() == PREFETCH_GROUP_SIZE {
+                    self.apply_group(&mut group, &mut terms);
+                }
+            }
+        }
+        self.apply_group(&mut group, &mut terms);
+        ids.chunks(PREFETCH_GROUP_SIZE).for_each(|ids| self.ids.insert_ids(ids));
+        if !reader.rest().is_empty() {
+            self.partial_batch = Some(PartialBatch {
+                position: batch.position,
+                applied_revision: transaction.revision,
+                applied_bytes: batch.transactions.len() - reader.rest().len(),
+            });
+            return false;
+        }
+        if let Some(Control::IdHorizon(horizon)) = batch.control {
+            self.ids.apply_horizon(horizon);
+        }
+        self.advance_log_time(batch.log_time);
+        self.position = batch.position;
+        self.warming.record_position(batch.position);
+        true
+    }
+
+    /// `terms` has those of each post and edit in `group`.
+    fn apply_group(&mut self, group: &mut Vec<LoggedChange>, terms: &mut Vec<LoggedTerms>) {
+        self.offers.prefetch_offers(group.iter().map(|(_, change, _)| change.offer_id));
+        let (mut appended_ids, mut append_count) = ([OfferId(0); PREFETCH_GROUP_SIZE], 0);
+        for (_, change, has_terms) in &*group {
+            appended_ids[append_count] = change.offer_id;
+            append_count +=
+                usize::from(has_terms | (change.previous_version == change.offer_id.post_revision()));
+        }
+        self.offers.prefetch_appends(&appended_ids[..append_count]);
+        self.warming.record_changes(group);
+        let mut remaining_terms = terms.iter();
+        for (revision, change, has_terms) in &*group {
+            if *has_terms {
+                let terms = remaining_terms.next().expect("a post or an edit has one change");
+                let state = terms.build_state(*revision, change);
+                self.offers.insert_offer(change.offer_id, &state, &[terms.identity, terms.wants]);
+            } else {
+                self.offers.apply_progress(*revision, change);
+            }
+        }
+        group.clear();
+        terms.clear();
+    }
+
+    /// `log_time` is that of the transactions after `position`.
+    fn advance_log_time(&mut self, log_time: UnixMillis) {
+        self.log_time = log_time;
+        if self.time_marks.back().is_none_or(|&(_, time)| log_time >= time + MARK_INTERVAL_MS) {
+            self.time_marks.push_back((self.position.revision, log_time));
+        }
+        while self.time_marks.get(1).is_some_and(|&(_, time)| time + CLOSED_RETENTION_MS <= log_time) {
+            self.time_marks.pop_front();
+            self.offers.dropped_revision = self.time_marks[0].0;
+        }
+        self.ids.remove_excess_ids(log_time, self.max_bytes / ID_BUDGET_DIVISOR);
+    }
+
+    /// Overlaps the cache misses of upcoming checks of a few dozen offers.
+    #[inline]
+    pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId>) {
+        self.offers.prefetch_offers(offer_ids);
+    }
+
+    #[inline]
+    pub fn prefetch_id(&self, key: RequestKey) {
+        TimedId::from_key(key).inspect(|&id| self.ids.prefetch_id(id));
+    }
+
+    /// Returns `None` if only a shard can answer.
+    #[inline]
+    pub fn answer_check(&self, check: Check) -> Option<Answer> {
+        let offer_id = match check {
+            Check::Id(key) => return self.ids.is_absent(TimedId::from_key(key)?).then_some(Answer::IdAbsent),
+            Check::Leg { offer_id, .. } | Check::Offer(offer_id) => offer_id,
+            Check::OpenOffers { .. } | Check::CachePage(_) => return None,
+        };
+        let (state, terms) = self.offers.get_offer(offer_id)?;
+        let is_deletable = !state.is_open() && self.fill_retention_ms != 0;
+        let closed_at = if is_deletable { self.find_min_close_time(state.version)? } else { 0 };
+        if let Check::Leg { want_index, .. } = check {
+            return Some(Answer::Leg { state, terms: decode_leg_terms(terms, want_index) });
+        }
+        let (identity, wants) = decode_terms(terms);
+        Some(Answer::Offer { state, identity, wants, closed_at })
+    }
+
+    /// A lower bound of the log time of `version`, or `None` if the fill horizon may have passed that time.
+    fn find_min_close_time(&self, version: Revision) -> Option<UnixMillis> {
+        let &(_, time) = self.time_marks.iter().rfind(|&&(revision, _)| revision < version)?;
+        (time.saturating_add(self.fill_retention_ms) >= self.log_time).then_some(time)
+    }
+
+    pub fn publish_counters(&self, context: &mut Context) {
+        context.set_gauge("proxy_cache_offers", self.offers.count_offers() as u64);
+        context.set_gauge("proxy_cache_bytes", (self.offers.count_bytes() + self.ids.count_bytes()) as u64);
+        context.set_gauge("proxy_cache_evictions", self.offers.eviction_count);
+    }
+}

@@ -1,0 +1,407 @@
+//! The proxy takes a request through validation and certification to its response.
+//!
+//! ```text
+//! Submit -> cache -> decision -> submitter -> verdict -> responder -> Responses
+//!             |         ^
+//!             +-> validator, for the checks that only a shard can answer
+//! ```
+//!
+//! It keeps nothing durable. When a verdict is lost, the request is validated again: the id check then finds
+//! the first attempt, or the certifier's window does.
+
+mod backlog;
+mod cache;
+mod cancel_all;
+mod candidate;
+mod decision;
+mod follower;
+mod lookup;
+mod replicas;
+mod request;
+mod responder;
+mod rivals;
+mod submitter;
+#[cfg(test)]
+mod tests;
+mod validator;
+mod verdicts;
+
+use std::collections::BTreeMap;
+
+use folkring_book::{Refusal, Revision, WriteResult};
+use folkring_role::delay::estimate_own_delay;
+use folkring_role::pacing::TickBarrier;
+use folkring_role::{Context, Pacer, RoleMachine};
+use folkring_wire::batch::{LogGeneration, Position};
+use folkring_wire::codec::decode_values;
+use folkring_wire::credit::Grant;
+use folkring_wire::message::Origin;
+use folkring_wire::status::RoleStatus;
+use folkring_wire::task::{Response, Submission, Task};
+use folkring_wire::validation::BatchName;
+use folkring_wire::{Instant, Message, NodeId};
+
+use self::backlog::Backlog;
+pub use self::cache::Cache;
+pub use self::candidate::CandidateEncoder;
+use self::decision::{Decision, decide_next_step};
+use self::follower::LogFollower;
+use self::lookup::LookupCounts;
+use self::request::{Request, RequestState};
+use self::responder::Responder;
+use self::submitter::Submitter;
+use self::validator::Validator;
+
+const MIN_LOAD_DELAY: std::time::Duration = std::time::Duration::from_micros(300);
+
+fn allocate_batch_name(context: &Context, last_sequence: &mut u64) -> BatchName {
+    *last_sequence += 1;
+    BatchName { proxy: context.node_id, incarnation: context.incarnation, sequence: *last_sequence }
+}
+
+pub struct Proxy {
+    follower: LogFollower,
+    backlog: Backlog,
+    /// Requests whose validation starts with the next lookup in the cache.
+    unvalidated: Vec<Request>,
+    /// Requests that name a revision beyond the cache, each with the time at which it goes to the shards instead.
+    awaiting_log: Vec<(Request, Instant)>,
+    lookup_counts: LookupCounts,
+    barrier: TickBarrier,
+    /// The last tick ended without a batch, so a candidate need not wait for the next tick.
+    is_tick_unused: bool,
+    validator: Validator,
+    submitter: Submitter,
+    responder: Responder,
+    /// Requests that wait for a replica's disk, by the time of their next validation.
+    loading: BTreeMap<Instant, Vec<Request>>,
+    /// The credits of all gateways of this proxy.
+    grant: Option<Grant>,
+    /// Of the newest verdicts. Their durability says nothing about a transaction that an earlier generation lost.
+    generation: LogGeneration,
+    commit_revision: Revision,
+    /// The leader returns every validation from before this revision.
+    term_start_revision: Revision,
+    /// The commit revision one and two `stream_heartbeat`s ago. A replica behind the older one lags.
+    earlier_commit_revisions: [Revision; 2],
+    lag_pacer: Pacer,
+    durability_pacer: Pacer,
+    /// The last `Submit` of each gateway process. A duplicate must not run: its original may have been refused.
+    last_submits: BTreeMap<Origin, (u64, Instant)>,
+}
+
+impl Proxy {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            follower: LogFollower::new(context),
+            backlog: Backlog::default(),
+            unvalidated: Vec::new(),
+            awaiting_log: Vec::new(),
+            lookup_counts: LookupCounts::default(),
+            barrier: TickBarrier::default(),
+            is_tick_unused: false,
+            validator: Validator::default(),
+            submitter: Submitter::default(),
+            responder: Responder::default(),
+            loading: BTreeMap::new(),
+            grant: None,
+            generation: LogGeneration::default(),
+            commit_revision: Revision(0),
+            term_start_revision: Revision(0),
+            earlier_commit_revisions: Default::default(),
+            lag_pacer: Pacer::default(),
+            durability_pacer: Pacer::default(),
+            last_submits: BTreeMap::new(),
+        }
+    }
+
+    pub fn cache(&self) -> Option<&Cache> {
+        self.follower.cache.as_ref()
+    }
+
+    /// Sends the leader one batch per tick: when the tick's requests have arrived, or if they all needed a shard, when
+    /// those have answered.
+    fn send_due_batch(&mut self, context: &mut Context) {
+        let has_batch = self.submitter.get_opening_time().is_some();
+        let has_work = has_batch
+            || self.validator.hit_count > 0
+            || self.validator.has_queued_requests()
+            || !self.awaiting_log.is_empty();
+        let is_released = self.barrier.try_release(context, has_work);
+        if is_released {
+            self.validator.finish_tick(context);
+            self.is_tick_unused = true;
+        }
+        // The rest of a round waits for a slow shard.
+        let opening_time = self.submitter.get_opening_time().filter(|_| self.is_tick_unused);
+        if is_released
+            || self.submitter.has_only_readers()
+            || opening_time.is_some_and(|time| context.is_due(time + context.get_gather_timeout()))
+        {
+            self.send_batch(context);
+        }
+    }
+
+    fn send_batch(&mut self, context: &mut Context) {
+        if self.submitter.get_opening_time().is_some() {
+            self.is_tick_unused = false;
+            self.submitter.tick = self.barrier.get_tick(context);
+            self.submitter.send_batch(context);
+        }
+    }
+
+    fn handle_submit(&mut self, context: &mut Context, origin: Origin, sequence: u64, submissions: &[u8]) {
+        match self.last_submits.get(&origin) {
+            Some(&(last_sequence, _)) if sequence <= last_sequence => {
+                return context.count_event("proxy_duplicate_submits");
+            }
+            Some(&(last_sequence, _)) if sequence > last_sequence + 1 => {
+                _ = self.responder.advance_sequence(origin)
+            }
+            Some(_) => {}
+            None => self
+                .last_submits
+                .retain(|_, (_, time)| context.now < *time + context.settings.request_timeout() * 12),
+        }
+        self.last_submits.insert(origin, (sequence, context.now));
+        for (ticket, task) in decode_values::<Submission>(submissions) {
+            self.admit_task(context, task, Some((origin, ticket)));
+            if self.unvalidated.len() == lookup::PREFETCH_GROUP_SIZE {
+                self.look_up_requests(context);
+            }
+        }
+        self.look_up_requests(context);
+    }
+
+    fn admit_task(&mut self, context: &mut Context, task: Task, reply_to: Option<(Origin, u64)>) {
+        // Earlier than the gateway's deadline, at which a refusal would become `UNKNOWN`.
+        let deadline = context.now + context.settings.request_timeout() / 2;
+        let request =
+            Box::new(RequestState { arrived_at: context.now, ..RequestState::new(task, reply_to, deadline) });
+        let needs_read_revision = request.task.needs_read_revision();
+        if needs_read_revision || self.backlog.is_empty() {
+            self.start_attempt(context, request, needs_read_revision);
+        } else {
+            self.add_to_backlog(context, request);
+        }
+    }
+
+    fn start_attempt(&mut self, context: &mut Context, mut request: Request, needs_read_revision: bool) {
+        if context.now >= request.deadline {
+            self.refuse_request(context, request, Refusal::Unavailable);
+        } else if needs_read_revision {
+            self.submitter.open_batch(context).readers.push(request);
+        } else {
+            request.min_revision = request.min_revision.max(self.term_start_revision);
+            self.unvalidated.push(request);
+        }
+    }
+
+    fn revalidate_request(&mut self, context: &mut Context, mut request: Request, min_revision: Revision) {
+        request.min_revision = request.min_revision.max(min_revision);
+        self.start_attempt(context, request, false);
+    }
+
+    fn refuse_request(&mut self, context: &mut Context, request: Request, refusal: Refusal) {
+        let response = request.build_refusal(refusal);
+        self.responder.respond(context, request, response);
+    }
+
+    fn handle_validated(&mut self, context: &mut Context, mut request: Request) {
+        let is_outdated = |position: &Position| LogGeneration::from_index(position.index) < self.generation;
+        if request.positions.iter().any(is_outdated) {
+            return self.revalidate_request(context, request, self.commit_revision);
+        }
+        if request.min_revision < self.term_start_revision {
+            return self.revalidate_request(context, request, self.term_start_revision);
+        }
+        if let Task::Write(write) = &request.task
+            && context.map().is_authorization_outdated(write.authorization, &write.request.subject)
+        {
+            context.count_event("proxy_revoked_writes_refused");
+            return self.refuse_request(context, request, Refusal::Unavailable);
+        }
+        if let Some(response) = request.check_want_limit() {
+            return self.responder.respond(context, request, response);
+        }
+        match decide_next_step(&request, self.commit_revision) {
+            Decision::Certify => self.submitter.add_candidate_or_rival(context, request),
+            Decision::CertifyRejection { rejection, is_permanent } => {
+                self.submitter.add_candidate(context, request, Some((rejection, is_permanent)));
+            }
+            // A stored result needs no verdict, but only the leader can rule out a revocation that this map lacks.
+            Decision::Respond(Response::Write(WriteResult::Committed(_)))
+                if request.read_revision.is_none() =>
+            {
+                request.has_stored_commit = true;
+                self.start_attempt(context, request, true)
+            }
+            Decision::Respond(response) => self.responder.respond(context, request, response),
+            Decision::Refuse(refusal) => self.refuse_request(context, request, refusal),
+            Decision::WaitForLoad => {
+                let age = context.now.duration_since(request.arrived_at);
+                self.loading.entry(context.now + MIN_LOAD_DELAY.max(age / 2)).or_default().push(request);
+            }
+            Decision::ReadRevision => {
+                context.count_event("proxy_revision_reads_after_validation");
+                self.start_attempt(context, request, true);
+            }
+            Decision::Revalidate { min_revision } => {
+                context.count_event("proxy_lagging_validations");
+                self.revalidate_request(context, request, min_revision);
+            }
+        }
+    }
+
+    /// The replicas may still lack the entries that `leader` inherited, and it would return the whole backlog.
+    fn handle_term_start(&mut self, context: &mut Context, leader: NodeId, term: u64, revision: Revision) {
+        self.submitter.observe_leader(context, leader, term, leader);
+        if revision > self.term_start_revision {
+            self.term_start_revision = revision;
+            self.submitter.abandon_open_batch();
+        }
+    }
+}
+
+impl RoleMachine for Proxy {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        match message {
+            Message::Submit { origin, proxy_incarnation, .. }
+                if proxy_incarnation != Some(context.incarnation) =>
+            {
+                context.send_message(
+                    from,
+                    Message::ProxyIncarnation { origin, incarnation: context.incarnation },
+                );
+            }
+            Message::Submit { origin, sequence, tick, demand, submissions, .. } => {
+                self.submitter.divider.record_demand(context.now, origin.gateway, demand);
+                self.barrier.record_arrival(context, from, tick);
+                (self.is_tick_unused, self.submitter.tick) = (false, self.barrier.get_tick(context));
+                self.handle_submit(context, origin, sequence, &submissions);
+            }
+            Message::ProbePath { origin, tag } => {
+                // A standby proxy awaits no verdicts, so only its log shows that the leader is silent.
+                let max_silence = context.settings.stream_timeout() / 2;
+                let has_leader = self.submitter.has_prompt_leader(context)
+                    && context.tick_clock.sampled_at.is_none_or(|time| context.now < time + max_silence);
+                // This much keeps gateways from returning to a cold cache, and alone makes none leave it.
+                let warming_delay =
+                    context.settings.slow_route_margin() * self.follower.is_warming(context).into();
+                let own_delay = estimate_own_delay(context) + warming_delay;
+                context.send_message(from, Message::PathProbed { origin, tag, has_leader, own_delay });
+                if has_leader {
+                    self.responder.report_held_results(context, origin);
+                }
+            }
+            Message::ExpiryDue(offer_ids) => {
+                for chunk in offer_ids.chunks(context.settings.cancel_all_chunk_size as usize) {
+                    self.admit_task(context, Task::Expire(chunk.to_vec()), None);
+                }
+            }
+            Message::Validated { round, replies } if LogFollower::is_page_request(round) => {
+                self.follower.handle_page_replies(round, replies)
+            }
+            Message::Validated { round, replies } => {
+                let is_complete =
+                    self.validator.handle_replies(context, round, replies, self.earlier_commit_revisions[1]);
+                for request in std::mem::take(&mut self.validator.validated) {
+                    self.handle_validated(context, request);
+                }
+                if is_complete && self.is_tick_unused {
+                    self.send_batch(context);
+                }
+            }
+            Message::Verdicts(reply) => self.handle_verdicts(context, from, reply),
+            Message::Durability(durability)
+                if LogGeneration::from_map_version(durability.map_version) == self.generation =>
+            {
+                self.responder.update_durability(context, durability);
+                self.resume_deferred_requests(context);
+            }
+            Message::CertifyRefused(name) => self.submitter.handle_refusal(name),
+            Message::TermStarted { term, revision } => {
+                self.handle_term_start(context, from, term, revision);
+                self.follower.handle_message(context, from, Message::Leader { term, leader: from });
+            }
+            Message::Leader { term, leader } => {
+                self.submitter.observe_leader(context, from, term, leader);
+                self.follower.handle_message(context, from, message);
+            }
+            message => {
+                if self.follower.handle_message(context, from, message) {
+                    self.resume_awaiting_requests(context);
+                }
+            }
+        }
+    }
+
+    fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
+        self.validator.handle_link_down(context, peer);
+        self.submitter.handle_link_down(peer);
+        self.follower.handle_link_down(peer);
+    }
+
+    fn poll(&mut self, context: &mut Context) {
+        if self.earlier_commit_revisions[1] < self.commit_revision
+            && self.lag_pacer.try_acquire(context, context.settings.stream_heartbeat())
+        {
+            self.earlier_commit_revisions = [self.commit_revision, self.earlier_commit_revisions[0]];
+        }
+        // Durability arrives with verdicts, so an otherwise idle proxy sends empty batches to learn it.
+        let is_waiting = self.responder.is_holding_results() && self.submitter.is_idle();
+        if is_waiting
+            && self
+                .durability_pacer
+                .try_acquire(context, self.responder.compute_durability_poll_interval(context))
+        {
+            self.submitter.open_batch(context);
+        }
+        while let Some(due) = self.loading.first_entry().filter(|entry| context.is_due(*entry.key())) {
+            due.remove().into_iter().for_each(|request| self.start_attempt(context, request, false));
+        }
+        if self.follower.apply_log(context)
+            || self.awaiting_log.first().is_some_and(|&(_, deadline)| context.now >= deadline)
+        {
+            self.resume_awaiting_requests(context);
+        }
+        self.release_backlog(context);
+        self.look_up_requests(context);
+        self.awaiting_log.first().inspect(|&&(_, deadline)| context.request_poll(deadline));
+        self.send_due_batch(context);
+        self.submitter.poll(context);
+        for batch in std::mem::take(&mut self.submitter.abandoned) {
+            context.request_poll(context.now);
+            batch
+                .writers
+                .into_iter()
+                .chain(batch.rivals.requests)
+                .for_each(|request| self.add_to_backlog(context, request));
+            batch.readers.into_iter().for_each(|request| self.start_attempt(context, request, true));
+        }
+        self.validator.poll(context, self.commit_revision);
+        for request in std::mem::take(&mut self.validator.failed) {
+            self.refuse_request(context, request, Refusal::Unavailable);
+        }
+        self.responder.poll(context, !self.submitter.is_idle());
+        self.follower.poll(context, &self.validator.selector);
+    }
+
+    fn publish_counters(&self, context: &mut Context) {
+        self.cache().inspect(|cache| cache.publish_counters(context));
+    }
+
+    fn get_status(&self, context: &Context) -> RoleStatus {
+        let leader = self.submitter.get_responsive_leader(context);
+        // Gateways get a joining proxy as their target only after it has reported itself healthy.
+        let is_warming =
+            context.map().joining_nodes.contains_key(&context.node_id) && self.follower.is_warming(context);
+        let problem =
+            leader.is_none().then_some("waiting for a leader").or(is_warming.then_some("filling its cache"));
+        RoleStatus::from_problem(self.commit_revision, problem)
+    }
+
+    fn get_health_recipient(&self, context: &Context) -> Option<NodeId> {
+        self.submitter.get_responsive_leader(context)
+    }
+}

@@ -1,0 +1,131 @@
+//! The state of a request inside the proxy.
+
+use folkring_book::{Refusal, Revision, UnixMillis, UnknownCause, WriteResult};
+use folkring_wire::batch::Position;
+use folkring_wire::message::Origin;
+use folkring_wire::task::{Response, Task};
+use folkring_wire::validation::Answer;
+use folkring_wire::{Instant, Settings, StageTimes};
+use smallvec::SmallVec;
+
+use crate::cache::Cache;
+
+/// The answer of a replica or of the cache to one check.
+pub(crate) struct Observation {
+    pub(crate) answer: Answer,
+    pub(crate) revision: Revision,
+    pub(crate) log_time: UnixMillis,
+}
+
+impl Observation {
+    /// Stands for a check that a shard has yet to answer.
+    pub(crate) const MISSING: Self = Self { answer: Answer::Loading, revision: Revision(0), log_time: 0 };
+
+    /// The revision of the last transaction that the answer shows. An absence survives the loss of any transaction.
+    pub(crate) fn get_version(&self) -> Revision {
+        match &self.answer {
+            Answer::Leg { state, .. } | Answer::Offer { state, .. } => state.version,
+            Answer::IdFound(stored) => stored.revision,
+            _ => Revision(0),
+        }
+    }
+
+    pub(crate) fn is_missing(&self) -> bool {
+        matches!(self.answer, Answer::Loading)
+    }
+}
+
+pub(crate) struct RequestState {
+    pub(crate) task: Task,
+    /// `None` for an expiry.
+    pub(crate) reply_to: Option<(Origin, u64)>,
+    pub(crate) deadline: Instant,
+    pub(crate) arrived_at: Instant,
+    pub(crate) stage_times: StageTimes,
+    /// An earlier candidate had an effect or got no verdict, so the request can no longer be `REFUSED`.
+    pub(crate) may_have_committed: bool,
+    /// The next validation must be at this revision or later.
+    pub(crate) min_revision: Revision,
+    /// A commit revision that the leader confirmed after the request arrived.
+    pub(crate) read_revision: Option<Revision>,
+    /// The commit revision after the leader has rejected the request, possibly because of any earlier transaction.
+    pub(crate) rejected_at: Option<Revision>,
+    /// The cache was behind or insufficient for this request, so only shards validate it.
+    pub(crate) bypasses_cache: bool,
+    /// The leader has returned a candidate of this request for another validation.
+    pub(crate) was_returned: bool,
+    pub(crate) has_awaited_rival: bool,
+    /// `observations` holds a committed result, which waits only for `read_revision`.
+    pub(crate) has_stored_commit: bool,
+    /// In the order of [`Task::visit_checks`].
+    pub(crate) observations: Vec<Observation>,
+    /// The distinct positions of the replicas that gave `observations`.
+    pub(crate) positions: SmallVec<[Position; 3]>,
+}
+
+/// Boxed, because it moves through several queues.
+pub(crate) type Request = Box<RequestState>;
+
+impl RequestState {
+    #[inline]
+    pub(crate) fn new(task: Task, reply_to: Option<(Origin, u64)>, deadline: Instant) -> Self {
+        Self {
+            task,
+            reply_to,
+            deadline,
+            arrived_at: Instant::default(),
+            stage_times: StageTimes::default(),
+            may_have_committed: false,
+            min_revision: Revision(0),
+            read_revision: None,
+            rejected_at: None,
+            bypasses_cache: false,
+            was_returned: false,
+            has_awaited_rival: false,
+            has_stored_commit: false,
+            observations: Vec::new(),
+            positions: SmallVec::new(),
+        }
+    }
+
+    /// Replaces the observations with those that `cache` can give, and returns whether none is missing.
+    #[inline]
+    pub(crate) fn observe_cache(&mut self, settings: &Settings, cache: Option<&Cache>) -> bool {
+        self.observations.clear();
+        self.positions.clear();
+        let (mut hit_count, mut check_count) = (0, 1);
+        self.task.visit_named_offers(|_, _| check_count += 1);
+        self.observations.reserve_exact(check_count);
+        self.task.visit_checks(settings, |check| {
+            self.observations.push(match cache.and_then(|cache| Some((cache, cache.answer_check(check)?))) {
+                Some((cache, answer)) => {
+                    hit_count += 1;
+                    Observation { answer, revision: cache.revision(), log_time: cache.log_time() }
+                }
+                None => Observation::MISSING,
+            });
+        });
+        if let Some(cache) = cache.filter(|_| hit_count > 0) {
+            self.positions.push(cache.get_covering_position());
+        }
+        hit_count == self.observations.len()
+    }
+
+    /// Returns the response for a write whose weight is too low for the offer that an observation shows.
+    #[inline]
+    pub(crate) fn check_want_limit(&self) -> Option<Response> {
+        let want_count =
+            self.observations.iter().map(|observation| observation.answer.count_wants()).max()?;
+        (want_count > self.task.compute_want_limit()).then_some(Response::TooManyWants {
+            want_count: want_count as u16,
+            may_have_committed: self.may_have_committed,
+        })
+    }
+
+    pub(crate) fn build_refusal(&self, refusal: Refusal) -> Response {
+        Response::Write(match self.may_have_committed {
+            true => WriteResult::Unknown(UnknownCause::Timeout),
+            false => WriteResult::Refused(refusal),
+        })
+    }
+}

@@ -1,0 +1,193 @@
+//! What a role can observe, and the actions that it can request.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkring_book::UnixMillis;
+use folkring_wire::map::NodeSpec;
+use folkring_wire::{ClusterMap, Instant, Message, NodeId, Settings};
+
+use crate::background::BackgroundBudget;
+use crate::pacing::TickClock;
+
+/// Tells the operating system how unused memory will be accessed.
+pub type MemoryAdvisor = fn(&mut [std::mem::MaybeUninit<u8>]);
+
+/// Jobs on one lane run in submission order. Lanes run concurrently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum DiskLane {
+    Log,
+    Read,
+    /// The reads of the id index for which new writes wait, so that no query delays them.
+    Probe,
+    Background,
+    /// These can wait for the network for seconds, so reads have several lanes.
+    ArchiveRead(u8),
+    ArchiveWrite,
+}
+
+/// The value that a [`DiskJob`] returned. Each role downcasts it to its own completion type.
+pub type DiskCompletion = Box<dyn Any + Send>;
+pub type DiskJob = Box<dyn FnOnce() -> DiskCompletion + Send>;
+
+#[allow(clippy::large_enum_variant, reason = "nearly every action is a message")]
+pub enum Action {
+    /// The message may be lost, delayed or duplicated.
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    RunDiskJob {
+        lane: DiskLane,
+        job: DiskJob,
+    },
+    /// Store this map for the supervisor and for the node's next start. It is only a routing hint there.
+    SaveMap(Arc<ClusterMap>),
+    /// Exit without executing any later action. The supervisor restarts the node.
+    Stop {
+        reason: String,
+    },
+}
+
+pub struct Context {
+    pub node_id: NodeId,
+    /// Distinguishes this process from earlier ones with the same `node_id`.
+    pub incarnation: u64,
+    pub now: Instant,
+    /// Like `now`, but it also advances while the machine is suspended, and its origin is arbitrary.
+    pub boot_clock: Instant,
+    /// May jump in either direction.
+    pub wall_clock: UnixMillis,
+    pub settings: Arc<Settings>,
+    /// The recent busy share of this node's thread, or of its machine if that is higher. The driver sets it.
+    pub load_percent: u8,
+    /// The share of the TCP segments that this machine has recently sent and lost. The driver sets it.
+    pub packet_loss_percent: f64,
+    /// The share of its runnable time in which the hypervisor has recently not run this machine. The driver sets it.
+    pub stolen_percent: u8,
+    /// The memory of the machine or container, if the driver knows it.
+    pub machine_memory_bytes: Option<u64>,
+    /// A server's driver sets it.
+    pub advise_huge_pages: Option<MemoryAdvisor>,
+    pub background_budget: BackgroundBudget,
+    pub tick_clock: TickClock,
+    map: Arc<ClusterMap>,
+    counters: BTreeMap<&'static str, u64>,
+    pub actions: Vec<Action>,
+    pub next_poll: Instant,
+}
+
+impl Context {
+    pub fn new(node_id: NodeId, incarnation: u64, map: Arc<ClusterMap>, settings: Arc<Settings>) -> Self {
+        Self {
+            node_id,
+            incarnation,
+            now: Instant::default(),
+            boot_clock: Instant::default(),
+            wall_clock: 0,
+            load_percent: 0,
+            packet_loss_percent: 0.0,
+            stolen_percent: 0,
+            machine_memory_bytes: None,
+            advise_huge_pages: None,
+            background_budget: BackgroundBudget::default(),
+            tick_clock: TickClock::new(&settings),
+            settings,
+            map,
+            counters: BTreeMap::new(),
+            actions: Vec::new(),
+            next_poll: Instant::NEVER,
+        }
+    }
+
+    /// The newest committed map that this node has seen. It can be ahead of the node's log position.
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    /// Under load, each link carries one batch and the log gains one entry in this time.
+    pub fn get_tick_length(&self) -> Duration {
+        self.tick_clock.get_tick_length()
+    }
+
+    /// How long a node waits for its slowest source of requests, replies or reports.
+    pub fn get_gather_timeout(&self) -> Duration {
+        self.get_tick_length() / 2
+    }
+
+    pub fn get_min_hedge_delay(&self) -> Duration {
+        self.settings.hedge_delay().max(self.get_tick_length() * 2)
+    }
+
+    /// `None` once this node has been removed from the map.
+    pub fn get_own_spec(&self) -> Option<&NodeSpec> {
+        self.map.nodes.get(&self.node_id)
+    }
+
+    /// Adopts a committed map unless a newer one is known.
+    pub fn update_map(&mut self, map: &Arc<ClusterMap>) {
+        if map.version > self.map.version {
+            self.map = map.clone();
+            self.actions.push(Action::SaveMap(map.clone()));
+        }
+    }
+
+    pub fn send_message(&mut self, to: NodeId, message: Message) {
+        self.actions.push(Action::Send { to, message });
+    }
+
+    pub fn run_disk_job<T: Any + Send>(&mut self, lane: DiskLane, job: impl FnOnce() -> T + Send + 'static) {
+        self.actions.push(Action::RunDiskJob { lane, job: Box::new(move || Box::new(job())) });
+    }
+
+    pub fn stop_node(&mut self, reason: String) {
+        self.actions.push(Action::Stop { reason });
+    }
+
+    /// Requests a poll no later than `deadline`. Each poll must renew the requests that it still needs.
+    pub fn request_poll(&mut self, deadline: Instant) {
+        self.next_poll = self.next_poll.min(deadline);
+    }
+
+    /// Returns whether `deadline` has passed, and otherwise requests a poll for it.
+    pub fn is_due(&mut self, deadline: Instant) -> bool {
+        if self.now < deadline {
+            self.request_poll(deadline);
+        }
+        self.now >= deadline
+    }
+
+    /// Returns whether work that can wait may take a step now, and otherwise requests a poll for that time.
+    pub fn is_background_step_due(&mut self) -> bool {
+        self.is_due(self.background_budget.get_next_step_time())
+    }
+
+    /// A role reads no clock, so `cpu_time` is an estimate.
+    pub fn charge_background_step(&mut self, cpu_time: Duration) {
+        self.background_budget.charge_step(self.now, self.load_percent, cpu_time);
+    }
+
+    /// Counts a rare branch. Counters appear in metrics and in the simulator's coverage report.
+    pub fn count_event(&mut self, name: &'static str) {
+        self.add_to_counter(name, 1);
+    }
+
+    /// Costs a map lookup, so call it per batch rather than per request.
+    pub fn add_to_counter(&mut self, name: &'static str, amount: u64) {
+        *self.counters.entry(name).or_default() += amount;
+    }
+
+    pub fn set_gauge(&mut self, name: &'static str, value: u64) {
+        self.counters.insert(name, value);
+    }
+
+    pub fn counters(&self) -> &BTreeMap<&'static str, u64> {
+        &self.counters
+    }
+
+    pub fn drain_actions(&mut self) -> std::vec::Drain<'_, Action> {
+        self.actions.drain(..)
+    }
+}

@@ -1,0 +1,151 @@
+//! Group commit of applied slices, and the progress that the replica may report as durable.
+//!
+//! While the machine log syncs each slice for the replica, this log is written behind, a few times per second.
+//! Otherwise every slice with data is synced at once. An empty one then counts as durable once everything before it is,
+//! and is logged only now and then, so that a restart needs little of the sequencers' log.
+
+use folkring_role::{Context, DiskLane};
+use folkring_shard_state::state::ShardState;
+use folkring_storage::Log;
+use folkring_wire::Instant;
+use folkring_wire::batch::{CommittedBatch, Control, Position};
+use folkring_wire::codec::append_value;
+
+use crate::pacing::stagger_threshold;
+use crate::replica::{FileSetId, JobOutcome};
+
+/// An idle replica logs its position once in this many `shard_tick`s.
+const PROGRESS_TICK_COUNT: u32 = 10;
+/// A log that is written behind is synced once in this many `shard_tick`s.
+const WRITE_BEHIND_TICK_COUNT: u32 = 2;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DurableProgress {
+    /// The last position at which the disk reproduces every slot that the shard owned.
+    pub position: Position,
+    pub resume_index: u64,
+    pub installed_map_version: u64,
+    /// The map version at `resume_index`, if the disk reproduces every owned slot there.
+    pub map_version: Option<u64>,
+}
+
+#[derive(Debug)]
+pub struct LogWriter {
+    pub log: Log,
+    /// Each record's `previous` is the position of the record before it, so recovery detects a gap.
+    last_position: Position,
+    next_progress_at: Instant,
+    /// A log that is written behind is not synced before this time.
+    next_sync_at: Instant,
+    pending: Vec<CommittedBatch>,
+    pub pending_bytes: usize,
+    /// What becomes durable with the sync in flight.
+    syncing: Option<DurableProgress>,
+    pub durable: DurableProgress,
+}
+
+impl LogWriter {
+    /// Everything up to `position` must be durable.
+    pub fn new(log: Log, position: Position) -> Self {
+        Self {
+            log,
+            last_position: position,
+            next_progress_at: Instant::default(),
+            next_sync_at: Instant::default(),
+            pending: Vec::new(),
+            pending_bytes: 0,
+            syncing: None,
+            durable: DurableProgress::default(),
+        }
+    }
+
+    pub fn append_batch(&mut self, context: &Context, mut batch: CommittedBatch) {
+        let (index, last_index) = (batch.position.index, self.last_position.index);
+        assert!(index > last_index, "the slice at index {index} follows the record at index {last_index}");
+        let is_empty =
+            batch.transactions.is_empty() && matches!(batch.control, None | Some(Control::CompareHashes));
+        if is_empty && context.now < self.next_progress_at {
+            return;
+        }
+        self.next_progress_at = context.now + context.settings.shard_tick() * PROGRESS_TICK_COUNT;
+        batch.previous = std::mem::replace(&mut self.last_position, batch.position);
+        self.pending_bytes += batch.count_bytes();
+        // The machine log does not report a map or the entries after it until this log has the map.
+        if matches!(batch.control, Some(Control::Map(_)))
+            || self.pending_bytes > context.settings.shard_unsynced_bytes / 2
+        {
+            self.next_sync_at = context.now;
+        }
+        self.pending.push(batch);
+    }
+
+    /// Makes the next poll sync every slice that `state` has applied, so that a restart finds its position.
+    pub fn append_position(&mut self, state: &ShardState) {
+        self.next_sync_at = Instant::default();
+        let (position, log_time) = (state.position(), state.metadata.log_time);
+        let previous = std::mem::replace(&mut self.last_position, position);
+        if previous != position {
+            let transactions = Default::default();
+            self.pending.push(CommittedBatch { previous, position, log_time, control: None, transactions });
+        }
+    }
+
+    /// Whether a slice arrived before the previous one was synced.
+    pub fn has_backlog(&self) -> bool {
+        self.syncing.is_some() && !self.pending.is_empty()
+    }
+
+    pub fn complete_sync(&mut self) {
+        let (previous, synced) = (self.durable, self.syncing.take().expect("a sync was in flight"));
+        assert!(
+            synced.resume_index >= previous.resume_index && synced.position.index >= previous.position.index,
+            "a sync sets the durable progress back from {previous:?} to {synced:?}"
+        );
+        self.durable = synced;
+    }
+
+    /// Every batch that `state` has applied must have been appended.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        file_set: FileSetId,
+        state: &ShardState,
+        is_written_behind: bool,
+    ) {
+        if is_written_behind && (state.position() != self.last_position || !self.pending.is_empty()) {
+            if self.syncing.is_some() || !context.is_due(self.next_sync_at) {
+                return;
+            }
+            self.append_position(state);
+            // Different intervals keep the replicas of one disk from syncing together.
+            let interval_us = (context.settings.shard_tick() * WRITE_BEHIND_TICK_COUNT).as_micros() as u64;
+            self.next_sync_at =
+                Instant(context.now.0 + stagger_threshold(context, interval_us / 4 * 3, interval_us / 4));
+        }
+        if !self.pending.is_empty() {
+            if self.syncing.is_some() {
+                return;
+            }
+            self.syncing = Some(self.durable);
+            let (log, batches) = (self.log.clone(), std::mem::take(&mut self.pending));
+            self.pending_bytes = 0;
+            file_set.run_job(context, DiskLane::Log, move || {
+                let mut record = Vec::new();
+                for batch in batches {
+                    record.clear();
+                    record.reserve(batch.count_bytes());
+                    append_value(&mut record, &batch);
+                    log.append(&record);
+                }
+                JobOutcome::Synced(log.sync())
+            });
+        }
+        let progress = self.syncing.as_mut().unwrap_or(&mut self.durable);
+        progress.resume_index = self.last_position.index;
+        progress.installed_map_version = state.slots().installed_map_version;
+        progress.map_version = state.slots().is_recoverable().then_some(state.slots().map_version);
+        if progress.map_version.is_some() {
+            progress.position = state.position();
+        }
+    }
+}

@@ -1,0 +1,501 @@
+//! The receiving side of the log stream.
+//!
+//! While the preferred source is silent, the subscriber holds a second subscription, which rotates over the
+//! alternates, and drops it when the preferred source is current again. So the tree returns to its planned shape
+//! after every fault, a leader election included. A source that lags is replaced by the [`SourceMonitor`].
+
+mod fallback;
+mod fetch;
+
+use std::collections::VecDeque;
+
+use folkring_book::Revision;
+use folkring_role::{Context, Pacer};
+use folkring_wire::batch::{CommittedBatch, Control, Position};
+use folkring_wire::map::{LogSource, SlotSet};
+use folkring_wire::stream::{PublisherMessage, SubscriberMessage};
+use folkring_wire::{Instant, Message, NodeId, ShardId};
+
+use self::fetch::{Fetch, FetchAttempts};
+use crate::source_monitor::SourceMonitor;
+use crate::{LeaderTracker, Tail};
+
+const PREFERRED: usize = 0;
+const ALTERNATE: usize = 1;
+
+/// What to do when the sources no longer hold the next batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GapPolicy {
+    /// Read the missing batches from the sequencers' disks.
+    Fetch,
+    /// Continue at the source's end.
+    Skip,
+}
+
+#[derive(Debug)]
+pub enum StreamEvent {
+    /// Follows the previous event's position.
+    Batch(CommittedBatch),
+    /// A stream without a position starts, or restarts after a gap, at this one.
+    Started(Position),
+    /// The sequencers that answered have truncated the next batch. The subscriber keeps trying, and repeats
+    /// this event, until [`Subscriber::restart_at`] gives it a later position.
+    Truncated,
+}
+
+struct Link {
+    source: NodeId,
+    is_to_relay: bool,
+    subscription_id: u64,
+    subscribed_at: Instant,
+    last_heard: Option<Instant>,
+}
+
+/// Pass it the messages that the role does not handle, then drain [`Subscriber::take_event`]. It
+/// also adopts every cluster map in the stream for routing.
+pub struct Subscriber {
+    /// The position after the last queued event.
+    position: Option<Position>,
+    stable_revision: Revision,
+    /// `None` for whole batches.
+    slots: Option<SlotSet>,
+    /// Names the retained slices in a fetch. A relay has none: it serves several shards and never fetches.
+    shard_id: Option<ShardId>,
+    gap_policy: GapPolicy,
+    events: VecDeque<StreamEvent>,
+    /// Continues `position`. Only a machine log receives one.
+    tail: Tail,
+    links: [Option<Link>; 2],
+    /// Links that timed out, at most one per source. Their messages may only be queued behind a large entry, so
+    /// they keep their ids. If messages were lost instead, the next `sent_index` shows the gap.
+    silent_links: Vec<Link>,
+    source_monitor: SourceMonitor,
+    alternate_index: usize,
+    preferred_heard_at: Instant,
+    /// When any relay last sent the committed log or a heartbeat.
+    relay_heard_at: Instant,
+    /// When a source last showed that this subscriber had all of its log.
+    current_at: Option<Instant>,
+    fetch: Option<Fetch>,
+    fetch_attempts: FetchAttempts,
+    fetch_source_index: usize,
+    /// The source that last replied `TooOld`, and when. It carries reports during the catch-up.
+    catch_up_upstream: Option<(NodeId, Instant)>,
+    leader: LeaderTracker,
+    acknowledge_pacer: Pacer,
+    /// The estimated size of the batches that the consumer has taken since the last acknowledgement.
+    consumed_bytes: usize,
+    last_id: u64,
+}
+
+impl Subscriber {
+    /// Starts after `position`, or at the end of the log without one.
+    pub fn new(
+        context: &Context,
+        position: Option<Position>,
+        slice: Option<(ShardId, SlotSet)>,
+        gap_policy: GapPolicy,
+    ) -> Self {
+        let (shard_id, slots) = slice.unzip();
+        Self {
+            position,
+            stable_revision: Revision(0),
+            slots,
+            shard_id,
+            gap_policy,
+            events: VecDeque::new(),
+            tail: Tail::default(),
+            links: [None, None],
+            silent_links: Vec::new(),
+            source_monitor: SourceMonitor::default(),
+            alternate_index: 0,
+            preferred_heard_at: context.now,
+            relay_heard_at: context.now,
+            current_at: None,
+            fetch: None,
+            fetch_attempts: FetchAttempts::default(),
+            fetch_source_index: context.node_id.0 as usize,
+            catch_up_upstream: None,
+            leader: LeaderTracker::default(),
+            acknowledge_pacer: Pacer::default(),
+            consumed_bytes: 0,
+            last_id: context.incarnation,
+        }
+    }
+
+    /// Discards queued events and subscribes again, for example with other slots after a map change.
+    pub fn restart_at(&mut self, position: Option<Position>, slice: Option<(ShardId, SlotSet)>) {
+        self.position = position;
+        (self.shard_id, self.slots) = slice.unzip();
+        self.events.clear();
+        self.tail.clear_batches();
+        self.links = [None, None];
+        self.silent_links.clear();
+        self.fetch = None;
+        // Their replies can be slices of other slots.
+        self.fetch_attempts = FetchAttempts::default();
+    }
+
+    /// Like [`Self::restart_at`], for a relay. Without `slots` it receives whole batches.
+    pub fn restart_with_slots(&mut self, position: Option<Position>, slots: Option<SlotSet>) {
+        self.restart_at(position, None);
+        self.slots = slots;
+    }
+
+    /// Makes [`Self::is_current`] false until a source confirms it again.
+    pub fn mark_behind(&mut self) {
+        self.current_at = None;
+    }
+
+    /// Events that are left in the queue are not acknowledged, which stops the source at its window.
+    pub fn take_event(&mut self) -> Option<StreamEvent> {
+        let event = self.events.pop_front()?;
+        if let StreamEvent::Batch(batch) = &event {
+            // The publisher's window counts whole batches, of which a slice shows only the transaction count.
+            self.consumed_bytes +=
+                batch.count_bytes() + 128 * (batch.position.revision.0 - batch.previous.revision.0) as usize;
+        }
+        Some(event)
+    }
+
+    /// Whether a source that hears the leader has recently ended at exactly this subscriber's position.
+    pub fn is_current(&self, context: &Context) -> bool {
+        self.current_at.is_some_and(|time| context.now < time + context.settings.stream_timeout() * 4)
+    }
+
+    /// The responsive source, through which reports travel toward the leader.
+    pub fn get_upstream(&self, context: &Context) -> Option<NodeId> {
+        let timeout = context.settings.stream_timeout();
+        let is_responsive = |link: &&Link| link.last_heard.is_some_and(|time| context.now < time + timeout);
+        // No source is contacted while a fetch runs or its batches wait for the consumer.
+        let is_catching_up = self.fetch.is_some() || !self.events.is_empty();
+        let catch_up_upstream =
+            self.catch_up_upstream.filter(|&(_, time)| is_catching_up || context.now < time + timeout * 4);
+        let link_source = self.links.iter().flatten().find(is_responsive).map(|link| link.source);
+        link_source.or(catch_up_upstream.map(|(source, _)| source))
+    }
+
+    /// The stream since its last `Started` is stable up to this revision, queued events included.
+    pub fn stable_revision(&self) -> Revision {
+        self.stable_revision
+    }
+
+    pub fn tail(&self) -> &Tail {
+        &self.tail
+    }
+
+    pub fn get_index(&self) -> u64 {
+        self.position.map_or(0, |position| position.index)
+    }
+
+    pub fn handle_link_down(&mut self, peer: NodeId) {
+        self.silent_links.retain(|link| link.source != peer);
+        if self.links[PREFERRED].take_if(|link| link.source == peer && link.last_heard.is_some()).is_some() {
+            self.preferred_heard_at = Instant::default();
+        }
+    }
+
+    /// Ignores messages that are not for a subscriber.
+    pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        match message {
+            Message::FromPublisher(message) => self.handle_publisher_message(context, from, message),
+            Message::FetchedLog { tag, reply } => self.handle_fetch_reply(context, tag, reply),
+            Message::SourceProbed { tag, revision, own_delay } => {
+                self.source_monitor.handle_reply(context, from, tag, revision, own_delay)
+            }
+            Message::Leader { term, leader } => self.observe_leader(context, term, leader),
+            _ => {}
+        }
+    }
+
+    fn observe_leader(&mut self, context: &Context, term: u64, leader: NodeId) {
+        let previous_leader = self.leader.leader();
+        if !self.leader.observe_leader(term, leader) {
+            return;
+        }
+        // A sequencer that leads again in a later term has dropped its subscriptions.
+        for link in &mut self.links {
+            link.take_if(|link| link.source == leader);
+        }
+        self.silent_links.retain(|link| link.source != leader);
+        // The previous leader now ranks as a follower, but has probably failed or is slow.
+        if let Some(previous_leader) = previous_leader
+            && !self.source_monitor.avoid_source(context, previous_leader, leader, self.slots.is_some())
+        {
+            (self.preferred_heard_at, self.alternate_index) = (Instant::default(), 0);
+        }
+    }
+
+    fn handle_publisher_message(&mut self, context: &mut Context, from: NodeId, message: PublisherMessage) {
+        let (PublisherMessage::Batches { subscription_id, .. }
+        | PublisherMessage::Tail { subscription_id, .. }
+        | PublisherMessage::Confirmed { subscription_id, .. }
+        | PublisherMessage::TooOld { subscription_id }) = message;
+        if let Some(index) = self.silent_links.iter().position(|link| link.subscription_id == subscription_id)
+        {
+            let link = self.silent_links.swap_remove(index);
+            self.silent_links.extend(self.links[ALTERNATE].replace(link));
+        }
+        let matches_link =
+            |link: &Option<Link>| link.as_ref().is_some_and(|link| link.subscription_id == subscription_id);
+        let Some(link_index) = self.links.iter().position(matches_link) else {
+            let message = SubscriberMessage::Unsubscribe { subscription_id };
+            return context.send_message(from, Message::FromSubscriber(message));
+        };
+        match message {
+            PublisherMessage::Tail { terms, batches, .. } => {
+                if let Some(end) = self.position.filter(|_| self.tail.update_terms(terms)) {
+                    batches.into_iter().for_each(|batch| self.tail.append_batch(end, batch));
+                }
+            }
+            PublisherMessage::Confirmed { position, .. } => {
+                self.accept_batches(context, self.tail.list_batches_to(position).cloned().collect());
+            }
+            message => self.handle_committed_log(context, from, link_index, message),
+        }
+    }
+
+    fn handle_committed_log(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        link_index: usize,
+        message: PublisherMessage,
+    ) {
+        let PublisherMessage::Batches {
+            batches, sent_index, end, clock, map_version, stable_revision, ..
+        } = message
+        else {
+            context.count_event("stream_position_too_old");
+            self.links = [None, None];
+            self.silent_links.clear();
+            self.current_at = None;
+            self.tail.clear_batches();
+            self.catch_up_upstream = Some((from, context.now));
+            match self.gap_policy {
+                GapPolicy::Fetch => self.send_fetch(context, 0, false),
+                GapPolicy::Skip => self.position = None,
+            }
+            return;
+        };
+        let link = self.links[link_index].as_mut().expect("link_index names a link");
+        link.last_heard = Some(context.now);
+        if link.is_to_relay {
+            self.relay_heard_at = context.now;
+        }
+        context.tick_clock.record_sample(context.now, clock);
+        self.catch_up_upstream = None;
+        if self.position.is_none() {
+            // The skipped log may hold a newer map, which the source sends in reply to the next health report.
+            if context.map().version < map_version {
+                return;
+            }
+            let start = batches.first().map_or(end, |first| first.previous);
+            self.position = Some(start);
+            self.events.push_back(StreamEvent::Started(start));
+        }
+        let source_position = batches.last().map_or(end, |last| last.position);
+        let index = self.accept_batches(context, batches);
+        // Only an equal position proves that the source has the same log.
+        if self.position == Some(source_position) {
+            self.stable_revision = self.stable_revision.max(stable_revision.min(source_position.revision));
+        }
+        if index < sent_index {
+            context.count_event("stream_gap_detected");
+            self.links[link_index] = None;
+        } else if let Some(position) = self.position.filter(|position| position.index == end.index) {
+            // A source that is behind this subscriber proves nothing: its log may continue differently.
+            self.current_at = check_same_log(context, position, end).then_some(context.now);
+        }
+        if link_index == PREFERRED {
+            self.preferred_heard_at = context.now;
+            self.links[ALTERNATE] = None;
+            self.silent_links.clear();
+        }
+    }
+
+    /// Queues the batches that continue the stream, and returns the resulting index.
+    fn accept_batches(&mut self, context: &mut Context, batches: Vec<CommittedBatch>) -> u64 {
+        let Some(position) = &mut self.position else { return 0 };
+        for mut batch in batches {
+            // A retained slice can cover entries on both sides of the position. Only its last one has data.
+            if (batch.previous.index + 1..batch.position.index).contains(&position.index) {
+                batch.previous = *position;
+            }
+            let same_index =
+                [batch.previous, batch.position].into_iter().find(|other| other.index == position.index);
+            if same_index.is_some_and(|other| !check_same_log(context, *position, other)) {
+                break;
+            }
+            if batch.previous == *position {
+                if let Some(Control::Map(map)) = &batch.control {
+                    context.update_map(map);
+                }
+                *position = batch.position;
+                self.tail.remove_committed(batch.position);
+                self.events.push_back(StreamEvent::Batch(batch));
+            }
+        }
+        position.index
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
+    }
+
+    /// Call it after taking events.
+    pub fn poll(&mut self, context: &mut Context) {
+        let position = self.position.filter(|_| matches!(self.links, [Some(_), None]));
+        let revision = position.map(|position| position.revision);
+        self.source_monitor.poll(context, self.leader.leader(), self.slots.is_some(), revision);
+        self.poll_fetch(context);
+        if self.fetch.is_some() {
+            return;
+        }
+        // A new subscription has a new window, so the consumer must first take what is queued.
+        if self.events.is_empty() {
+            self.maintain_links(context);
+        }
+        self.send_acknowledgements(context);
+    }
+
+    fn maintain_links(&mut self, context: &mut Context) {
+        let map = context.map().clone();
+        let sources = map.nodes.get(&context.node_id).map_or(&[][..], |spec| &spec.log_sources);
+        let preferred_index = self.source_monitor.get_source_index();
+        let Some(&preferred) = sources.get(preferred_index) else { return };
+        let timeout = context.settings.stream_timeout();
+        for (link_index, link) in self.links.iter_mut().enumerate() {
+            let is_silent =
+                |link: &mut Link| context.is_due(link.last_heard.unwrap_or(link.subscribed_at) + timeout);
+            if let Some(link) = link.take_if(is_silent) {
+                self.silent_links.retain(|other| other.source != link.source);
+                self.silent_links.push(link);
+                self.alternate_index += usize::from(link_index == ALTERNATE);
+            }
+        }
+        let is_preferred_silent = context.is_due(self.preferred_heard_at + timeout);
+        let are_all_silent = is_preferred_silent && self.get_upstream(context).is_none();
+        // A lasting search makes the sequencers replace the leader, so one silent follower must not cause it.
+        let is_leader_silent =
+            if preferred == LogSource::Leader { is_preferred_silent } else { are_all_silent };
+        self.ensure_link(context, PREFERRED, preferred, is_leader_silent);
+        if is_preferred_silent && sources.len() > 1 {
+            let fallback = self.select_fallback_source(context);
+            let offset = 1 + self.alternate_index % (sources.len() - usize::from(fallback.is_none()));
+            if let Some(fallback) = fallback.filter(|_| offset == sources.len()) {
+                // The silence of relays says nothing about the leader.
+                return self.ensure_link(context, ALTERNATE, fallback, false);
+            }
+            self.ensure_link(
+                context,
+                ALTERNATE,
+                sources[(preferred_index + offset) % sources.len()],
+                are_all_silent,
+            );
+        }
+    }
+
+    fn ensure_link(&mut self, context: &mut Context, link_index: usize, source: LogSource, is_silent: bool) {
+        let is_to_relay = source.as_relay().is_some();
+        let source = match source {
+            LogSource::Relay(relay) => relay,
+            LogSource::Leader | LogSource::Follower(_) => {
+                if is_silent || self.leader.leader().is_none() {
+                    self.leader.search_leader(context);
+                }
+                let Some(leader) = self.leader.leader() else { return };
+                match source {
+                    LogSource::Follower(rank) => context.map().select_follower(rank, leader),
+                    _ => leader,
+                }
+            }
+        };
+        if self.links[link_index].as_ref().is_some_and(|link| link.source == source) {
+            return;
+        }
+        // A publisher has one subscription per node, so a second link to it would restart the first.
+        if link_index == ALTERNATE && self.links[PREFERRED].as_ref().is_some_and(|link| link.source == source)
+        {
+            self.alternate_index += 1;
+            return;
+        }
+        if link_index == ALTERNATE {
+            context.count_event("stream_alternate_subscriptions");
+        }
+        let subscription_id = match self.silent_links.iter().position(|link| link.source == source) {
+            Some(index) => self.silent_links.swap_remove(index).subscription_id,
+            None => self.allocate_id(),
+        };
+        let after_index = self.position.map(|position| position.index);
+        let message =
+            SubscriberMessage::Subscribe { subscription_id, after_index, slots: self.slots.clone() };
+        context.send_message(source, Message::FromSubscriber(message));
+        context.request_poll(context.now + context.settings.stream_timeout());
+        let link =
+            Link { source, is_to_relay, subscription_id, subscribed_at: context.now, last_heard: None };
+        self.links[link_index] = Some(link);
+    }
+
+    fn send_acknowledgements(&mut self, context: &mut Context) {
+        let is_periodic = self.acknowledge_pacer.poll_periodic(context, context.settings.stream_timeout());
+        let index = match self.events.front() {
+            Some(StreamEvent::Batch(batch)) => batch.previous.index,
+            _ => self.get_index(),
+        };
+        if is_periodic || self.consumed_bytes >= context.settings.stream_window_bytes / 4 {
+            self.consumed_bytes = 0;
+            for link in self.links.iter().flatten() {
+                let message = SubscriberMessage::Acknowledge { subscription_id: link.subscription_id, index };
+                context.send_message(link.source, Message::FromSubscriber(message));
+            }
+        }
+    }
+}
+
+/// Compares two positions with the same index, and stops the node if they differ.
+fn check_same_log(context: &mut Context, own: Position, source: Position) -> bool {
+    if own != source {
+        context.stop_node(format!("the log has forked: this node is at {own:?}, its source at {source:?}"));
+    }
+    own == source
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use folkring_role::Action;
+    use folkring_test_support::build_context;
+    use folkring_wire::{Role, Settings};
+
+    #[test]
+    fn subscriber_is_current_only_at_the_exact_end_of_its_source() {
+        let position = Position { index: 5, hash: 1, ..Position::default() };
+        for (end, is_current, is_stopped) in [
+            (position, true, false),
+            (Position { index: 4, ..position }, false, false),
+            (Position { hash: 2, ..position }, false, true),
+        ] {
+            let context = &mut build_context(Role::Gateway, Settings::default());
+            let mut subscriber = Subscriber::new(context, Some(position), None, GapPolicy::Fetch);
+            subscriber.ensure_link(context, PREFERRED, LogSource::Relay(NodeId(1)), false);
+            let heartbeat = PublisherMessage::Batches {
+                subscription_id: subscriber.last_id,
+                batches: Vec::new(),
+                sent_index: position.index,
+                end,
+                depth: 0,
+                clock: Default::default(),
+                map_version: 1,
+                stable_revision: Revision(0),
+            };
+            subscriber.handle_publisher_message(context, NodeId(1), heartbeat);
+            assert_eq!(subscriber.is_current(context), is_current, "{end:?}");
+            assert_eq!(
+                context.drain_actions().any(|action| matches!(action, Action::Stop { .. })),
+                is_stopped
+            );
+        }
+    }
+}

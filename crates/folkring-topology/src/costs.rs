@@ -1,0 +1,194 @@
+//! The packets and CPU time that each job needs, as functions of the load.
+//!
+//! The unit costs are those of small virtual machines, whose network is tunnelled through their own core. Rates are
+//! given for scale 1. `journal/capacity-model.md` has the source of each.
+
+use std::ops::{Add, Mul};
+
+use folkring_wire::map::{Load, REPLICA_COUNT};
+
+/// A third of each budget is kept in reserve, which absorbs a burst of this factor or the loss of one zone.
+pub(crate) const PEAK_FACTOR: f64 = 1.5;
+
+// The budgets of one core. A small virtual machine stalls above this CPU load.
+const MAX_CPU_LOAD: f64 = 0.6;
+const MAX_PACKETS_PER_S: f64 = 3_500.0;
+
+const CPU_S_PER_PACKET: f64 = 100e-6;
+const CPU_S_PER_MEGABYTE: f64 = 6e-3;
+const LOG_MEGABYTES_PER_S: f64 = 2.0;
+/// The projections of the log for proxies and for gateways.
+const CACHE_MEGABYTES_PER_S: f64 = 1.2;
+const FEED_MEGABYTES_PER_S: f64 = 1.1;
+/// In cores: applying the log to a stale filter or to a cache.
+const FOLLOWING_LOAD: f64 = 0.01;
+/// Above scale 1, the clients' messages grow in size rather than in number.
+const CLIENT_MESSAGES_PER_S: f64 = 16_000.0;
+const FEED_FRAMES_PER_S: f64 = 40.0;
+
+/// Work per second. Packets and bytes count both directions and TCP acknowledgements.
+#[derive(Clone, Copy)]
+struct Work {
+    packet_count: f64,
+    /// In cores, including the cost of packets and bytes.
+    cpu_load: f64,
+}
+
+impl Work {
+    fn from_packets(packet_count: f64) -> Self {
+        Self { packet_count, cpu_load: packet_count * CPU_S_PER_PACKET }
+    }
+
+    /// The shares of one core's packet budget and CPU budget.
+    fn list_utilizations(self) -> [f64; 2] {
+        [self.packet_count / MAX_PACKETS_PER_S, self.cpu_load / MAX_CPU_LOAD]
+    }
+
+    fn get_utilization(self) -> f64 {
+        self.list_utilizations().into_iter().fold(0.0, f64::max)
+    }
+}
+
+impl Add for Work {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            packet_count: self.packet_count + other.packet_count,
+            cpu_load: self.cpu_load + other.cpu_load,
+        }
+    }
+}
+
+impl Mul<f64> for Work {
+    type Output = Self;
+
+    fn mul(self, factor: f64) -> Self {
+        Self { packet_count: self.packet_count * factor, cpu_load: self.cpu_load * factor }
+    }
+}
+
+pub(crate) struct Job {
+    /// What each node of the job does, such as following the log.
+    repeated: Work,
+    /// What its nodes divide among them.
+    divided: Work,
+}
+
+impl Job {
+    /// `budget` is that of one node, in cores. Once the repeated work takes half of it, further nodes cost their
+    /// neighbours more than they gain.
+    pub fn count_nodes(&self, budget: f64) -> usize {
+        let pairs = self.divided.list_utilizations().into_iter().zip(self.repeated.list_utilizations());
+        let counts = pairs.map(|(divided, repeated)| divided / (budget - repeated).max(budget / 2.0));
+        counts.fold(1.0, f64::max).ceil() as usize
+    }
+
+    /// The budget that `node_count` nodes use together, in cores.
+    pub fn sum_utilization(&self, node_count: usize) -> f64 {
+        (self.repeated * node_count as f64 + self.divided).get_utilization()
+    }
+}
+
+/// The work of each job at the peak of one load.
+pub(crate) struct Costs {
+    peak_scale: f64,
+    feed_count: f64,
+    ticks_per_s: f64,
+    client_messages_per_s: f64,
+}
+
+impl Costs {
+    /// Overcommitted machines get a longer tick, which saves packets but no bytes.
+    pub fn new(load: Load, overcommit: f64) -> Self {
+        let (scale, tick_factor) = (load.get_request_scale(), overcommit.sqrt());
+        // About what a one-core leader derives at this scale.
+        let tick_ms = (5.0 + 1.1 * scale).min(25.0) * tick_factor;
+        Self {
+            peak_scale: scale * PEAK_FACTOR,
+            feed_count: load.feed_count as f64,
+            ticks_per_s: 1_000.0 / tick_ms,
+            client_messages_per_s: CLIENT_MESSAGES_PER_S * scale.min(1.0) * PEAK_FACTOR / tick_factor,
+        }
+    }
+
+    fn compute_tick_work(&self, packets_per_tick: usize) -> Work {
+        Work::from_packets(self.ticks_per_s * packets_per_tick as f64)
+    }
+
+    fn compute_data_work(&self, megabytes_per_s: f64, processing_load: f64) -> Work {
+        Work { packet_count: 0.0, cpu_load: megabytes_per_s * CPU_S_PER_MEGABYTE + processing_load }
+            * self.peak_scale
+    }
+
+    /// Sending or receiving the log, or its projection, once.
+    fn compute_stream_work(&self, megabytes_per_s: f64, processing_load: f64) -> Work {
+        self.compute_tick_work(2) + self.compute_data_work(megabytes_per_s, processing_load)
+    }
+
+    pub fn build_write_gateway(&self) -> Job {
+        let client_packets = Work::from_packets(2.0 * self.client_messages_per_s);
+        Job {
+            repeated: self.compute_tick_work(3)
+                + self.compute_stream_work(FEED_MEGABYTES_PER_S, FOLLOWING_LOAD),
+            divided: client_packets + self.compute_data_work(19.0, 0.3),
+        }
+    }
+
+    pub fn build_feed_gateway(&self) -> Job {
+        let feed =
+            Work::from_packets(2.0 * FEED_FRAMES_PER_S) + self.compute_data_work(FEED_MEGABYTES_PER_S, 0.0);
+        Job {
+            repeated: self.compute_stream_work(FEED_MEGABYTES_PER_S, FOLLOWING_LOAD),
+            divided: feed * self.feed_count,
+        }
+    }
+
+    pub fn build_proxy(&self, write_gateway_count: usize) -> Job {
+        Job {
+            repeated: self.compute_tick_work(2)
+                + self.compute_stream_work(CACHE_MEGABYTES_PER_S, FOLLOWING_LOAD),
+            divided: self.compute_tick_work(2 * write_gateway_count) + self.compute_data_work(9.6, 0.11),
+        }
+    }
+
+    /// The storage machines of one zone. A sync counts as four packets, and the replicas' wakeups as seven.
+    pub fn build_storage(&self) -> Job {
+        Job { repeated: self.compute_tick_work(14), divided: self.compute_data_work(5.0, 0.27) }
+    }
+
+    pub fn build_sequencer(&self, proxy_count: usize, group_count: usize) -> Job {
+        let packets_per_tick = 2 * proxy_count + 3 * REPLICA_COUNT * group_count;
+        Job {
+            repeated: self.compute_stream_work(LOG_MEGABYTES_PER_S, 0.0) * 3.0,
+            divided: self.compute_tick_work(packets_per_tick) + self.compute_data_work(2.4, 0.03),
+        }
+    }
+
+    /// The fewest storage relays of one zone, by level, with which no source of slices exceeds `budget`.
+    pub fn plan_storage_relays(&self, group_count: usize, budget: f64) -> Vec<usize> {
+        // Half of the log's bytes are traders' writes. The others are loops, each of which has about six slots.
+        let share = 1.0 / group_count as f64;
+        let slice_megabytes_per_s = LOG_MEGABYTES_PER_S / 2.0 * (share + 1.0 - (1.0 - share).powi(6));
+        let log = self.compute_stream_work(LOG_MEGABYTES_PER_S, 0.0);
+        let relay = log
+            + self.compute_stream_work(slice_megabytes_per_s, 0.0) * group_count as f64
+            + self.compute_stream_work(CACHE_MEGABYTES_PER_S, 0.0);
+        // A follower also forwards the log, and writing it to disk costs about as much.
+        if group_count == 1 || (relay + log * 2.0).get_utilization() <= budget {
+            Vec::new()
+        } else if group_count == 2 || relay.get_utilization() <= budget {
+            vec![1]
+        } else {
+            vec![1, 2]
+        }
+    }
+
+    /// The children that a zone relay and a feed relay with `budget` can serve.
+    pub fn compute_fan_outs(&self, budget: f64) -> [usize; 2] {
+        [CACHE_MEGABYTES_PER_S, FEED_MEGABYTES_PER_S].map(|megabytes_per_s| {
+            let stream_count = budget / self.compute_stream_work(megabytes_per_s, 0.0).get_utilization();
+            (stream_count as usize).saturating_sub(1).max(2)
+        })
+    }
+}

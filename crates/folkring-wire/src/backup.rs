@@ -1,0 +1,36 @@
+//! The payloads of the `ReadBackup` call, between `folkring backup` and a gateway.
+
+use bytes::Bytes;
+use folkring_book::{Revision, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::query::ScanCursor;
+
+/// Follows each [`BackupRequest`]. Release 0.1.0 sends none, and its gateways ignore it.
+pub const BACKUP_FORMAT_VERSION: u8 = 3;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum BackupRequest {
+    /// Gives a [`BackupStart`].
+    Start,
+    /// Gives a [`BackupPage`], and pins `revision` on the replicas that answer.
+    Page { revision: Revision, cursor: ScanCursor, end_slot: Slot, limit: u32 },
+    /// Gives a `Vec<CommittedBatch>`.
+    Log { after_revision: Revision },
+    /// Tells the cluster that the archive holds every write from more than `age_ms` ago. It gives `()`.
+    Completed { age_ms: u64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupStart {
+    /// The commit revision.
+    pub revision: Revision,
+    /// One slot of each shard that has any.
+    pub shard_slots: Vec<Slot>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupPage {
+    pub chunks: Vec<(Slot, Bytes)>,
+    pub next_cursor: Option<ScanCursor>,
+}
