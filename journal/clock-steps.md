@@ -47,7 +47,7 @@ The danger is an offer that was due but whose status had not yet changed. Writes
 obvious fix, but it needs the request hashes that the proxy omits from most loops, up to 20 bytes more for each loop with an expiring offer. Instead the map
 records the revision and time of the rewind, and an offer version from before it keeps that time.
 
-The fill horizon cannot be lowered, because replicas would then differ in the closed offers that they still have. Later fills get a [time floor](fill-horizon-after-a-rewind.md) instead.
+The fill horizon cannot be lowered, because replicas would then differ in the closed offers that they still have. Later fills get a [time floor](bugs/fill-horizon-after-a-rewind.md) instead.
 
 ## Future-dated ids
 

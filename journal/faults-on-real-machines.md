@@ -64,7 +64,7 @@ With da48ee8 and clients that retry ten times every 100 ms, we gave 13 machines 
 The final commit, 821e3bb, had 39 such faults in one run; `docs/scaling.md` has the method. At about the start of one sequencer's delay of 60 ms, two seconds had a p99 of 375 and 475 ms.
 The same delay on the next sequencer, 16 s later, gave 477, 860, 2,073, 3,162 and 3,817 ms until it ended. Only a leader can do that, so we infer that it had just taken over and was not replaced.
 We have no logs of that run. The suspects are the pause after a handover, and the new rule that followers do not depose a busy leader: retries make a slow leader busy.
-[Another entry](second-slow-leader.md) has the reproduction and the fix.
+[Another entry](bugs/second-slow-leader.md) has the reproduction and the fix.
 
 A sequencer's limited link had one second with 457 ms, a write gateway's packet loss one with 156, and a zone relay's limited link one with 137. We did not record when these faults really began,
 so each of those may be its first second.
@@ -75,4 +75,4 @@ so each of those may be its first second.
 - The loss of the leader during a burst. That fault also came late, and probably paused and killed a sequencer of the next cluster in its first seconds. That cluster did not become healthy within 180 s,
   and its status asked for `accept-surviving-disks`. We have not reproduced this. In 1,500 simulated starts of three or five voters, one was paused and killed at a random time,
   and in half of them another started late. All had a leader 6 s later. `new_cluster_becomes_healthy_although_a_sequencer_is_paused_and_killed_during_its_start` keeps 40 such starts.
-  A new cluster does wait with that status while two of five voters, or one of three, have not started as founders. [An enumeration of the first start](first-start-enumeration.md) found no other cause.
+  A new cluster does wait with that status while two of five voters, or one of three, have not started as founders. [An enumeration of the first start](bugs/first-start-enumeration.md) found no other cause.

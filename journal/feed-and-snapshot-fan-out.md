@@ -70,7 +70,7 @@ One million offers, three alternating runs:
 | 16 KiB (default) | 0.62, 0.59, 0.66 us | 0.036, 0.037, 0.040 us | 10.7, 10.9, 11.3 s |
 | 1 MiB | 0.55, 0.64, 0.50 us | 0.027, 0.017, 0.027 us | 8.2, 4.8, 7.3 s |
 
-h2 makes one system call per frame, so the Rust client accepted 1 MiB, until that [broke slow links](slow-link-keepalive.md). With sharing, 100 downloads cost as much as
+h2 makes one system call per frame, so the Rust client accepted 1 MiB, until that [broke slow links](bugs/slow-link-keepalive.md). With sharing, 100 downloads cost as much as
 three to five separate ones. Posts through the same gateway had a p99 of 39-61 ms during 100 downloads and 45-63 ms
 during one. The machine's load dominates both, so this excludes only a large disturbance.
 

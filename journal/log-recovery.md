@@ -85,7 +85,7 @@ The seed has had another schedule since, so the evidence is the scenario
 ## Limits
 
 - A surviving loop that spent a lost version can be neither completed nor undone, since a later write on its other shard may
-  have been acknowledged. The command refuses. It also refused if what the shards lack exceeded 24 MiB, until [paging](recovery-size-limits.md).
+  have been acknowledged. The command refuses. It also refused if what the shards lack exceeded 24 MiB, until [paging](bugs/recovery-size-limits.md).
 - The pause is in memory and expires. If no leader is elected in time, or all three replicas of a shard restart, while a relay
   offers more of the lost log, all three can pass the surveyed end. They then keep their data but cannot continue.
 - Map changes, revocations among them, are acknowledged without the shards. The newest map that a replica knows is kept.

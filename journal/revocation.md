@@ -25,7 +25,7 @@ pause can take its queued heartbeats for new ones; if it is also cut off, its 10
 Any certificate of the cluster's authority opened a link. A certificate revocation list would have to be signed and
 copied to every host, and no machine has the signing key. The map already keeps removed machine ids, so the transport
 compares the id in the peer's certificate with them, at each handshake and each new map. Clients
-[learn those ids from the gateways](removed-machine-certificates.md).
+[learn those ids from the gateways](bugs/removed-machine-certificates.md).
 
 ## A subject's tokens, without clocks
 

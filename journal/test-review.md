@@ -156,9 +156,9 @@ Two reviewers (models) read the unreviewed fixes `6c31b81`, `6547404`, `71b2a50`
 | `6c31b81`, epoch generations | A later restore could still get lower revisions. |
 | The other five fixes | They had no defect. `39269de` and the edit path of `ab9de59` have no test. |
 | The tests of a lost relay tier, an unreachable witness, an unreadable sector, a rewind and a listing with expired loops | Each had lost a case, an assertion or its timing. The rewind test had hidden a closed offer that stayed readable past its retention. That is fixed, and the tests are restored. |
-| 50,000 revoked subjects | An expected failure became a test of the refusal, so this is [a retained limit](revoked-subject-limit.md) and no fix. |
+| 50,000 revoked subjects | An expected failure became a test of the refusal, so this is [a retained limit](bugs/revoked-subject-limit.md) and no fix. |
 | All others | They are as strict, or the old test was wrong. |
 
 The fault scenarios that `0d25e41` had moved to 60 machines have 100 again, except one case of a leader with a saturated link, which fails there. Overloaded proxies
-still miss the original 90% of the capacity and the recovery within a second. Bulk loads reach 90% at round trips of 0 and 60 ms, but 89% at 20 ms. Later changes of [the shedding](shedding-after-a-handover.md) and of
-[the batches](one-batch-of-credits.md) restored all four limits.
+still miss the original 90% of the capacity and the recovery within a second. Bulk loads reach 90% at round trips of 0 and 60 ms, but 89% at 20 ms. Later changes of [the shedding](bugs/shedding-after-a-handover.md) and of
+[the batches](bugs/one-batch-of-credits.md) restored all four limits.

@@ -6,7 +6,7 @@
 //!
 //! A transaction survives the loss of the log if any of its shards has it, and the others must then be able to apply it.
 //! So if one that touches several slots depends on an unstable version, the leader must copy that version's transaction into
-//! the same entry, or the candidate waits. See `journal/stable-revision.md`.
+//! the same entry, or the candidate waits. See `journal/bugs/stable-revision.md`.
 
 mod outcome;
 #[cfg(test)]

@@ -2,7 +2,7 @@
 //!
 //! A saturated gateway sends its batches and reads their results only between two turns. Fewer credits do not shorten a
 //! turn, because a refused write is decoded too. So that time must not count as a queue in the cluster.
-//! See `journal/saturated-gateway-recovery.md`.
+//! See `journal/bugs/saturated-gateway-recovery.md`.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //! gateway then asks the nodes directly, as the command line does.
 //!
 //! A gateway cannot tell such an outage from its own partition, during which the caller's token may have been revoked. So
-//! a token that no leader confirms gets the health but no statistics. See `journal/monitoring-on-a-cut-off-gateway.md`.
+//! a token that no leader confirms gets the health but no statistics. See `journal/bugs/monitoring-on-a-cut-off-gateway.md`.
 
 use std::pin::pin;
 use std::sync::Arc;

@@ -5,7 +5,7 @@
 //! Hints also list every loop that the shard lacks after the other shards have truncated their logs.
 //!
 //! The leader writes them, a replica stores them, and only a recovery of the sequencers' log reads them. Any sequencer
-//! releases them when its log shows that the shard has caught up. See `journal/hinted-handoff.md`.
+//! releases them when its log shows that the shard has caught up. See `journal/bugs/hinted-handoff.md`.
 
 use std::collections::BTreeMap;
 

@@ -3,7 +3,7 @@
 //! A recovery of the log keeps a loop that any of its shards has, and then needs the transactions that created its versions.
 //! So the loop's entry carries copies of the unstable ones, and of their own unstable predecessors, to every shard. Each is
 //! copied once, because a shard that has an entry has also received all earlier ones. Only `SAME_TERMS` proposals on a busy
-//! offer normally need this. See `journal/stable-revision.md`.
+//! offer normally need this. See `journal/bugs/stable-revision.md`.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -33,7 +33,7 @@ in 2 s. So does a client whose gateway fails and whose pings need over 250 ms.
 
 **What remains.** A gateway that is cut off from its cluster but not from the client answers pings, so the client still tries such gateways one at a time.
 
-**Tests:** the six in [`dead_gateways.rs`](../crates/folkring-client/tests/dead_gateways.rs).
+**Tests:** the six in [`dead_gateways.rs`](../../crates/folkring-client/tests/dead_gateways.rs).
 
 ## Two regressions
 

@@ -1,6 +1,6 @@
 # A restore did not notice the loss of the last objects
 
-**Found** in [long-backups](long-backups.md), and documented as impossible to detect. With the newest log objects or manifest deleted, `restore`
+**Found** in [long-backups](../long-backups.md), and documented as impossible to detect. With the newest log objects or manifest deleted, `restore`
 succeeded at an earlier revision.
 
 **Cause.** Only the names of the objects stated what the archive held.

@@ -1,6 +1,6 @@
 # Whether a saturated gateway recovers
 
-**Found by** the [benchmarks on one large machine](large-machine-write-path.md#what-remains). At a steady million requests/s, which is about the gateways' capacity, a run that had once saturated them stayed saturated.
+**Found by** the [benchmarks on one large machine](../large-machine-write-path.md#what-remains). At a steady million requests/s, which is about the gateways' capacity, a run that had once saturated them stayed saturated.
 
 To see whether the state outlasts the load, we ran `overload.toml` at scale 4 with a million offers on 32 cores, with five times the load for 6 s and 10 s of observation afterwards. That is 340,000 and 1.7 million requests/s.
 
@@ -55,5 +55,5 @@ The cancel p99 was 1.0 and 0.7 s before, and 1.8 and 0.5 s after. With 300 feeds
 
 ## A slot move on saturated replicas
 
-The [failed requests of a move on real machines](faults-on-real-machines.md#growth-on-busy-storage-machines) did not reproduce. In `no_write_needs_a_retry_while_a_slot_move_saturates_the_replicas`, every message
+The [failed requests of a move on real machines](../faults-on-real-machines.md#growth-on-busy-storage-machines) did not reproduce. In `no_write_needs_a_retry_while_a_slot_move_saturates_the_replicas`, every message
 costs a replica 0.8 ms, those of the copy included. The destination saturates and the p99 rises from 7 ms to over 30 ms, but every write commits at its first attempt. That book is small, and the move has not been repeated on real machines.

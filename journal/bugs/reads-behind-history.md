@@ -1,7 +1,7 @@
 # Downloads and receipts waited behind other reads
 
-**Found by** the [promise check](promise-check.md), whose generators could not download the book during an audit of history, and by
-[a benchmark](clearing-first.md#with-benchmarksheavy_workpy) in which a reader of receipts fell behind. A developer (a model) reproduced the second on one host: at scale 0.05,
+**Found by** the [promise check](../promise-check.md), whose generators could not download the book during an audit of history, and by
+[a benchmark](../clearing-first.md#with-benchmarksheavy_workpy) in which a reader of receipts fell behind. A developer (a model) reproduced the second on one host: at scale 0.05,
 50 readers of one gateway got 17,000 receipts per second in all, and the slowest fell from 21,000 to 36,000 revisions behind in 30 s.
 
 | Cause | Fix |

@@ -1,6 +1,6 @@
 # A slow clock kept expired tokens valid
 
-**Found by** the [second audit](wrong-answer-audit.md#second-audit) (a model), which left it as a documented limit.
+**Found by** the [second audit](../wrong-answer-audit.md#second-audit) (a model), which left it as a documented limit.
 
 **Symptom.** A gateway whose clock was a year slow accepted tokens for a year after their expiry.
 

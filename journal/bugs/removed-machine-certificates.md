@@ -2,7 +2,7 @@
 
 **Found by** a model that read the code. A client keeps its configured endpoints, and sent its token to one whose machine had been removed and still had its certificate.
 
-**Cause.** Only the nodes knew which machines were [removed](revocation.md#a-removed-machine).
+**Cause.** Only the nodes knew which machines were [removed](../revocation.md#a-removed-machine).
 
 **Fix.** `/v1/gateways` lists `removed_machine_ids`, and the client refuses their certificates in the handshake, before it sends a token. It also drops its
 cached connections, because a resumed TLS session is not verified again. Dropping every unlisted endpoint instead would cut off clients behind a load

@@ -6,7 +6,7 @@
 
 **Fix.** The client accepts frames of 16 KiB, so a connection that receives 27 kbit/s or more sends no ping. A longer timeout would only move the limit, and detect a hung gateway later.
 
-**Cost.** A gateway makes more system calls for large responses. In an [earlier measurement](feed-and-snapshot-fan-out.md), 100 concurrent downloads took 11 s with such frames, and 5 to 8 s with large ones.
+**Cost.** A gateway makes more system calls for large responses. In an [earlier measurement](../feed-and-snapshot-fan-out.md), 100 concurrent downloads took 11 s with such frames, and 5 to 8 s with large ones.
 
 **Test:** `keepalive_does_not_close_a_connection_that_receives_a_response`.
 

@@ -1,6 +1,6 @@
 # With fill retention, the log time stayed ahead of corrected clocks
 
-**Found by** the model that fixed the [steps of clocks](clock-steps.md), which documented it as an exception.
+**Found by** the model that fixed the [steps of clocks](../clock-steps.md), which documented it as an exception.
 
 **How it showed.** With `fill_retention_ms`, the clocks were a year ahead for longer than the retention, and were then corrected. Every new offer with an expiry expired
 at once, until a backup was restored.

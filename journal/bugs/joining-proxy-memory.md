@@ -1,6 +1,6 @@
 # A joining proxy took a gateway's memory
 
-**Found by** a model that ran the [benchmark on 300 machines](three-hundred-machines.md#lost-machines), three of which vanished.
+**Found by** a model that ran the [benchmark on 300 machines](../three-hundred-machines.md#lost-machines), three of which vanished.
 
 **Symptom.** A machine with a joining proxy and a gateway used 3.4 of its 3.9 GiB. That the lost machines ran out of memory is plausible, but not confirmed.
 

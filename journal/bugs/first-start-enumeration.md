@@ -1,6 +1,6 @@
 # Faults at every step of a first start
 
-One new cluster [stayed without a leader](faults-on-real-machines.md), probably after a late fault of a benchmark had paused and killed a sequencer. Random starts did not show that,
+One new cluster [stayed without a leader](../faults-on-real-machines.md), probably after a late fault of a benchmark had paused and killed a sequencer. Random starts did not show that,
 so a developer (a model) enumerated the steps in `recovery/first_start.rs`, with three and five voters.
 
 | Step | Fault |

@@ -1,6 +1,6 @@
 # Restores from two archives can share revisions
 
-**Found** in [restore-epochs](restore-epochs.md). Restores of two archives of one cluster, or of two copies of one archive, got the same
+**Found** in [restore-epochs](../restore-epochs.md). Restores of two archives of one cluster, or of two copies of one archive, got the same
 epoch number. Only their random starts separated their revisions and offer ids, and the later restore had the lower revisions in half of the cases.
 
 **Cause.** The only record of used numbers was in the archive.

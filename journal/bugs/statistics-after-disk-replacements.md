@@ -4,7 +4,7 @@
 
 **Symptom.** Each machine's directory was emptied in turn while no proposal or backup arrived. The fleets' sums disappeared, and `backup_age_seconds` became infinite.
 
-**Cause.** The [collector](fleet-statistics.md) sent its ledger to the other candidates only when its event count had changed. A candidate that had lost its disk,
+**Cause.** The [collector](../fleet-statistics.md) sent its ledger to the other candidates only when its event count had changed. A candidate that had lost its disk,
 had missed that message or had just become a candidate stayed without a copy.
 
 **Fix.** The collector sends a nonempty ledger after every round. Tracking each candidate's copy would need more state and another field in the reports.

@@ -1,6 +1,6 @@
 # Monitoring is slow without sequencers, and incomplete on a starved gateway
 
-A developer (a model) reproduced two leads on a local cluster of three machines. The causes come from reading the code. The first was [fixed later](status-without-sequencers.md).
+A developer (a model) reproduced two leads on a local cluster of three machines. The causes come from reading the code. The first was [fixed later](../status-without-sequencers.md).
 
 **The status without sequencers** is right but late. Each time is from one run on a loaded host.
 

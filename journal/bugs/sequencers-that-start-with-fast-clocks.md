@@ -1,6 +1,6 @@
 # Sequencers that start with fast clocks expire offers
 
-**Found by** the model that fixed the [steps of running clocks](clock-steps.md). It is not fixed, because no rule can be right in both of these runs.
+**Found by** the model that fixed the [steps of running clocks](../clock-steps.md). It is not fixed, because no rule can be right in both of these runs.
 
 | Run | What happens | The right answer for an offer with 30 days left |
 |---|---|---|

@@ -1,6 +1,6 @@
 # An invented offer id read the whole archive
 
-**Found by** a developer (a model) while scheduling [archive reads](archive-reads.md). A lookup of an id that never was an offer read every segment
+**Found by** a developer (a model) while scheduling [archive reads](../archive-reads.md). A lookup of an id that never was an offer read every segment
 after the revision in that id, so its cost grew with the cluster's age.
 
 **Cause.** A closed offer is in the segment of the revision at which it closed, and the id gives only that of the post.
