@@ -209,7 +209,7 @@ impl Link for QueueLink {
                 Operation::Post(_) => self.offer_count.fetch_add(1, Ordering::Relaxed) + 1,
                 Operation::Edit(edit) => edit.offer_id,
                 Operation::Fill { offer_id, .. } | Operation::Cancel { offer_id, .. } => *offer_id,
-                Operation::Propose { .. } | Operation::CancelAll { .. } => 0,
+                _ => 0,
             };
             queue.push_job(Job {
                 request_id: request.id,

@@ -26,7 +26,7 @@ impl Offer {
     }
 
     /// Compares terms, with 0 and 1 as the same `lot_size` or `minimum_fill`.
-    fn has_terms(&self, other: &Terms) -> bool {
+    pub fn has_terms(&self, other: &Terms) -> bool {
         let list_scalars = |terms: &Terms| {
             let &Terms { member_id, give_good, quantity, wants: _, lot_size, minimum_fill, expires_at_ms } =
                 terms;

@@ -1,8 +1,8 @@
 //! The events of a history: what clients sent, and what the cluster returned to them.
 //!
 //! These types restate the public interface with plain integers, so that a defect in the server's types
-//! or rules cannot also be a defect of the checker. The binary format is positional: changing a field
-//! requires a new [`crate::FORMAT_VERSION`].
+//! or rules cannot also be a defect of the checker. The binary format is positional: changing a field,
+//! unlike appending a variant, requires a new [`crate::FORMAT_VERSION`].
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -115,6 +115,31 @@ pub struct Edit {
     pub expires_at_ms: Option<u64>,
 }
 
+/// When a put creates a new offer for a key whose offer is closed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+pub enum Reopen {
+    #[default]
+    Never,
+    UnlessCancelled,
+    Always,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Put {
+    pub offer_key: String,
+    pub terms: Terms,
+    #[serde(default)]
+    pub reopen: Reopen,
+    #[serde(default)]
+    pub quantity_is_remaining: bool,
+    #[serde(default)]
+    pub create_only: bool,
+    #[serde(default)]
+    pub adopt_offer_id: Option<u64>,
+}
+
 /// The body of a write. A dry run is not a write and is not recorded.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -138,6 +163,12 @@ pub enum Operation {
         #[serde(default)]
         version_check: VersionCheck,
     },
+    Put(Box<Put>),
+    /// A cancel with `allow_reopen`.
+    ReopenableCancel {
+        offer_id: u64,
+        member_id: u64,
+    },
 }
 
 /// One entry of a receipt.
@@ -159,7 +190,7 @@ pub struct Fill {
 #[serde(deny_unknown_fields)]
 pub struct Commit {
     pub revision: u64,
-    /// The offer in the result of a post, edit, fill or cancel.
+    /// The offer in the result of a post, put, edit, fill or cancel.
     #[serde(default)]
     pub offer: Option<OfferState>,
     /// The receipt of a proposal, in leg order.

@@ -7,7 +7,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::book::Book;
-use crate::event::{Attempt, Outcome, Read, Status};
+use crate::event::{Attempt, Operation, Outcome, Read, Status};
 use crate::history::Location;
 use crate::replay::ReplayInput;
 use crate::report::{Report, ViolationKind};
@@ -133,7 +133,9 @@ impl GenerationStart {
         let attempts = Vec::from_iter(
             unseen.map(|write| input.recording.decode_event(write.location)).chain(unresolved),
         );
-        (!attempts.iter().any(is_cancel_all))
-            .then(|| attempts.iter().flat_map(list_affected_offer_ids).collect())
+        (!attempts
+            .iter()
+            .any(|attempt| is_cancel_all(attempt) || matches!(attempt.operation, Operation::Put(_))))
+        .then(|| attempts.iter().flat_map(list_affected_offer_ids).collect())
     }
 }

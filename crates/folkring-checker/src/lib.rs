@@ -7,7 +7,7 @@
 //! 2. `requests`: the responses to one request id agree.
 //! 3. `timeline`: the revision order respects real time.
 //! 4. `replay`: each acknowledged write was valid under `rules` and is whole at its revision, and each read
-//!    equals the book at its revision.
+//!    equals the book at its revision. `keys` adds that each put found the latest offer of its key.
 //! 5. `causes`: every other transaction is the whole effect of a distinct unresolved request.
 //!
 //! With many machines, each runs [`summarize_files`] on its own history, and one runs [`merge_summaries`].
@@ -22,6 +22,7 @@ mod format;
 mod generations;
 mod history;
 mod json_lines;
+mod keys;
 mod partition;
 mod reads;
 mod replay;

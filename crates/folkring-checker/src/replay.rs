@@ -16,6 +16,7 @@ use crate::event::{Attempt, Commit, Operation, Partition, Read, Status, Transact
 use crate::feed::ReferenceFeed;
 use crate::generations::GenerationStart;
 use crate::history::{Location, Recording};
+use crate::keys::{Keys, get_key_owner};
 use crate::reads::{ReadIndex, check_reads};
 use crate::report::{Report, ViolationKind};
 use crate::requests::{
@@ -82,6 +83,7 @@ impl MatchKey {
     pub fn from_operation(operation: &Operation) -> Self {
         match *operation {
             Operation::Post(ref terms) => Self::Member(terms.member_id),
+            Operation::Put(ref put) => Self::Member(put.terms.member_id),
             Operation::CancelAll { member_id } => Self::Member(member_id),
             _ => Self::Offer(list_offer_ids(operation).max().unwrap_or(0)),
         }
@@ -91,6 +93,7 @@ impl MatchKey {
 struct Replay<'a> {
     input: ReplayInput<'a>,
     book: Book,
+    keys: Keys,
     /// The revision before the feed's first transaction, once that is applied.
     initial_revision: Option<u64>,
     remaining_writes: Peekable<std::vec::IntoIter<&'a AcknowledgedWrite>>,
@@ -125,6 +128,7 @@ impl<'a> Replay<'a> {
         Self {
             input,
             book,
+            keys: Keys::new(&input.requests.unresolved, input.has_all_requests),
             initial_revision: None,
             remaining_writes: writes.into_iter().peekable(),
             remaining_reads: &input.reads.reads,
@@ -225,7 +229,8 @@ impl<'a> Replay<'a> {
         let commit = get_commit(&attempt).expect("an acknowledged write is a committed attempt");
         let report = &mut self.output.report;
         report.counts.cleared_count += u64::from(matches!(operation, Operation::Propose { .. }));
-        match verify_commit(&self.book, operation, commit, transaction) {
+        let key_result = self.keys.verify_write(&self.book, operation, commit);
+        match verify_commit(&self.book, operation, commit, transaction).and(key_result) {
             Ok(()) => {}
             Err(Failure::Violation(kind, reason)) => {
                 report.add_violation(
@@ -300,6 +305,7 @@ fn track_attempt(book: &mut Book, attempt: &Attempt) {
     if let Operation::CancelAll { member_id } = attempt.operation {
         book.track_member(member_id);
     }
+    get_key_owner(&attempt.operation).into_iter().for_each(|member_id| book.track_member(member_id));
 }
 
 /// Verifies that `operation` was valid, and that the transaction and the result are its whole effect.
@@ -324,7 +330,10 @@ fn verify_commit(
         commit.fills,
         effect.fills
     );
-    if let Some(state) = &commit.offer {
+    // `Keys` verifies the result of a put that changed nothing.
+    if let Some(state) = &commit.offer
+        && !(matches!(operation, Operation::Put(_)) && expected.is_empty())
+    {
         // The result of a cancel that changed nothing is the closed offer.
         let unchanged = || {
             list_offer_ids(operation).next().and_then(|offer_id| Some((offer_id, book.get_offer(offer_id)?)))

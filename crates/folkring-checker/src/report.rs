@@ -39,6 +39,8 @@ pub enum ViolationKind {
     FeedGap,
     /// Two subscribers received different transactions at one revision.
     FeedFork,
+    /// A key had two open offers, or a put created an offer although it had to find the key's closed one.
+    DuplicateKey,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ use crate::event::{Attempt, Commit, Operation, Outcome, RequestKey};
 use crate::format::BlockKind;
 use crate::generations::GenerationStart;
 use crate::history::{Block, Location, Recording};
+use crate::keys::get_key_owner;
 use crate::report::{Report, ViolationKind};
 use crate::rules::list_offer_ids;
 use crate::timeline::Timeline;
@@ -28,7 +29,8 @@ pub(crate) struct AcknowledgedWrite {
     pub location: Location,
     /// The earliest time at which an attempt that may have committed was sent.
     pub sent_at_us: u64,
-    /// Selects the replay thread: the first offer that the write names, or else its revision.
+    /// Selects the replay thread: the member of a write that concerns a key, or else the first offer that the write
+    /// names, or else its revision.
     pub routing_id: u64,
 }
 
@@ -127,8 +129,8 @@ fn scan_block(block: &Block) -> Result<(Vec<AttemptSummary>, Timeline), Error> {
         if let Some(&Commit { revision, ref offer, .. }) = commit {
             write.revision = revision;
             let result_offer_id = offer.as_ref().map(|state| state.offer_id);
-            write.routing_id =
-                list_offer_ids(&attempt.operation).next().or(result_offer_id).unwrap_or(revision);
+            let offer_id = list_offer_ids(&attempt.operation).next().or(result_offer_id);
+            write.routing_id = get_key_owner(&attempt.operation).or(offer_id).unwrap_or(revision);
             timeline.add_observation(attempt.received_at_us, revision);
         }
         let is_committed = commit.is_some();
@@ -155,10 +157,13 @@ pub(crate) fn get_commit(attempt: &Attempt) -> Option<&Commit> {
     }
 }
 
-/// The offers that `attempt` names, or the one that it has posted.
+/// The offers that `attempt` names, or the one that it has posted or put.
 pub(crate) fn list_affected_offer_ids(attempt: &Attempt) -> impl Iterator<Item = u64> {
-    let commit = get_commit(attempt).filter(|_| matches!(attempt.operation, Operation::Post(_)));
-    list_offer_ids(&attempt.operation).chain(commit.and_then(|commit| Some(commit.offer.as_ref()?.offer_id)))
+    let commit =
+        get_commit(attempt).filter(|_| matches!(attempt.operation, Operation::Post(_) | Operation::Put(_)));
+    let written =
+        commit.and_then(|commit| commit.offer.as_ref().filter(|state| state.version == commit.revision));
+    list_offer_ids(&attempt.operation).chain(written.map(|state| state.offer_id))
 }
 
 /// Checks the attempts of one request id.

@@ -6,9 +6,10 @@
 use smallvec::{SmallVec, smallvec};
 
 use crate::book::{Book, Offer};
-use crate::event::{Edit, Fill, Leg, Operation, Status, Transaction, VersionCheck};
+use crate::event::{Edit, Fill, Leg, Operation, Put, Status, Terms, Transaction, VersionCheck};
 use crate::report::ViolationKind;
 
+const MAX_QUANTITY: u64 = i64::MAX as u64;
 const LEG_COUNTS: std::ops::RangeInclusive<usize> = 3..=8;
 
 pub(crate) enum Failure {
@@ -49,9 +50,10 @@ impl Effect {
 /// The existing offers that `operation` names.
 pub(crate) fn list_offer_ids(operation: &Operation) -> impl Iterator<Item = u64> {
     let (offer_id, legs): (_, &[Leg]) = match operation {
-        Operation::Post(_) | Operation::CancelAll { .. } => (None, &[]),
+        Operation::Post(_) | Operation::Put(_) | Operation::CancelAll { .. } => (None, &[]),
         Operation::Edit(Edit { offer_id, .. })
         | Operation::Fill { offer_id, .. }
+        | Operation::ReopenableCancel { offer_id, .. }
         | Operation::Cancel { offer_id, .. } => (Some(*offer_id), &[]),
         Operation::Propose { legs, .. } => (None, legs),
     };
@@ -59,7 +61,7 @@ pub(crate) fn list_offer_ids(operation: &Operation) -> impl Iterator<Item = u64>
 }
 
 /// `transaction` supplies only what the cluster chooses: the revision, a post's offer id, and the offers
-/// that a cancel-all lists.
+/// that a cancel-all lists. It also supplies the offer that a put changes, which [`crate::keys`] verifies.
 pub(crate) fn compute_effect(
     book: &Book,
     operation: &Operation,
@@ -70,18 +72,18 @@ pub(crate) fn compute_effect(
         Operation::Post(ref terms) => {
             let offer_id = transaction.offers.first().map_or(0, |state| state.offer_id);
             require!(book.get_offer(offer_id).is_none(), LostWrite, "offer {offer_id} already exists");
-            let (status, terms) = (Status::Open, terms.clone());
-            (
-                offer_id,
-                Offer {
-                    version: revision,
-                    first_version: revision,
-                    terms_version: revision,
-                    filled_quantity: 0,
-                    status,
-                    terms,
-                },
-            )
+            (offer_id, create_offer(terms, revision))
+        }
+        Operation::Put(ref put) => {
+            let Some(offer_id) = transaction.offers.first().map(|state| state.offer_id) else {
+                return Ok(Effect::default());
+            };
+            if book.get_offer(offer_id).is_none() && book.is_absence_certain(offer_id) {
+                (offer_id, create_offer(&put.terms, revision))
+            } else {
+                let offer = get_owned_offer(book, offer_id, put.terms.member_id)?;
+                (offer_id, apply_put(offer_id, offer, put, revision)?)
+            }
         }
         Operation::Edit(ref edit) => (
             edit.offer_id,
@@ -90,7 +92,7 @@ pub(crate) fn compute_effect(
         Operation::Fill { offer_id, member_id, quantity } => {
             (offer_id, apply_fill(offer_id, get_owned_offer(book, offer_id, member_id)?, quantity, revision)?)
         }
-        Operation::Cancel { offer_id, member_id } => {
+        Operation::Cancel { offer_id, member_id } | Operation::ReopenableCancel { offer_id, member_id } => {
             return cancel_offers(book, [offer_id], member_id, revision);
         }
         Operation::CancelAll { member_id } => {
@@ -104,7 +106,18 @@ pub(crate) fn compute_effect(
     Ok(Effect { changes: smallvec![change], fills: Vec::new() })
 }
 
-fn get_offer(book: &Book, offer_id: u64) -> Result<&Offer, Failure> {
+fn create_offer(terms: &Terms, revision: u64) -> Offer {
+    Offer {
+        version: revision,
+        first_version: revision,
+        terms_version: revision,
+        filled_quantity: 0,
+        status: Status::Open,
+        terms: terms.clone(),
+    }
+}
+
+pub(crate) fn get_offer(book: &Book, offer_id: u64) -> Result<&Offer, Failure> {
     let offer = book.get_offer(offer_id);
     require!(offer.is_some() || !book.has_whole_feed, InvalidCommit, "offer {offer_id} does not exist");
     offer.ok_or(Failure::UnknownOffer(offer_id))
@@ -164,6 +177,32 @@ fn apply_edit(offer: &Offer, edit: &Edit, revision: u64) -> Result<Offer, Failur
     if terms.quantity == offer.filled_quantity {
         edited.status = Status::Filled;
     }
+    Ok(edited)
+}
+
+/// Returns the open `offer` with the terms of `put`.
+pub(crate) fn apply_put(offer_id: u64, offer: &Offer, put: &Put, revision: u64) -> Result<Offer, Failure> {
+    let Terms { member_id, give_good, quantity, ref wants, lot_size, minimum_fill, expires_at_ms } =
+        put.terms;
+    require!(
+        give_good == offer.terms.give_good,
+        InvalidCommit,
+        "offer {offer_id} does not give good {give_good}"
+    );
+    let excluded_quantity = if put.quantity_is_remaining { offer.filled_quantity } else { 0 };
+    let edit = Edit {
+        offer_id,
+        member_id,
+        expected_version: None,
+        quantity: Some(quantity.saturating_add(excluded_quantity).min(MAX_QUANTITY)),
+        wants: Some(wants.clone()),
+        lot_size: Some(lot_size),
+        minimum_fill: Some(minimum_fill),
+        expires_at_ms: Some(expires_at_ms),
+    };
+    let edited = apply_edit(offer, &edit, revision)?;
+    let is_allowed = !put.create_only || offer.has_terms(&edited.terms);
+    require!(is_allowed, InvalidCommit, "a put with create_only found offer {offer_id} with other terms");
     Ok(edited)
 }
 

@@ -95,7 +95,7 @@ impl Columns {
             Operation::Fill { member_id, quantity, .. } => (2, *member_id, &create_legs(*quantity)),
             Operation::Cancel { member_id, .. } => (3, *member_id, &create_legs(0)),
             Operation::Propose { legs, .. } => (4, 0, legs),
-            Operation::CancelAll { .. } => unreachable!("the generator sends no cancel-all"),
+            operation => unreachable!("the generator sends no {operation:?}"),
         };
         self.ids.push(Uuid::from_u128(job.request_id));
         self.hashes.push(job.body_hash as i64);

@@ -112,7 +112,7 @@ fn encode_request(job: &Job, body: &mut Vec<u8>) {
                 .for_each(|value| body.put_u64(value));
             4
         }
-        Operation::CancelAll { .. } => unreachable!("the generator sends no cancel-all"),
+        operation => unreachable!("the generator sends no {operation:?}"),
     };
     let length = (body.len() - start) as u16;
     body[start + 2..start + 4].copy_from_slice(&length.to_be_bytes());

@@ -129,7 +129,7 @@ impl Dispatcher {
             | Operation::Fill { member_id, .. }
             | Operation::Cancel { member_id, .. }
             | Operation::CancelAll { member_id } => *member_id,
-            Operation::Propose { .. } => panic!("a trader cannot send {operation:?}"),
+            _ => panic!("a trader cannot send {operation:?}"),
         };
         let sender = self.context.clients.find_trader(self.worker_index, member_id);
         self.create_request_of(sender, operation, purpose, time_us)

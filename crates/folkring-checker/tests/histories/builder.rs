@@ -88,7 +88,10 @@ impl HistoryBuilder {
             }
             Operation::Edit(ref edit) => vec![self.edit_offer(edit)],
             Operation::Fill { offer_id, quantity, .. } => vec![self.fill_offer(offer_id, quantity)],
-            Operation::Cancel { offer_id, .. } => self.cancel_offer(offer_id),
+            Operation::Cancel { offer_id, .. } | Operation::ReopenableCancel { offer_id, .. } => {
+                self.cancel_offer(offer_id)
+            }
+            Operation::Put(_) => unreachable!("a test applies the write that stands for a put"),
             Operation::CancelAll { member_id } => self.cancel_offer(member_id),
             Operation::Propose { ref legs, .. } => {
                 let previous_legs = legs.iter().cycle().skip(legs.len() - 1);

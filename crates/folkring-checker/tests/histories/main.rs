@@ -5,6 +5,7 @@ mod excerpts;
 mod files;
 mod generations;
 mod initial_book;
+mod keys;
 mod valid;
 mod violations;
 
