@@ -1,8 +1,8 @@
-"""Runs a benchmark on a new multi-host cluster, and reports the load of every machine.
+"""Runs a benchmark on a new multi-host cluster, and reports where the time goes.
 
 Run the same command on every server and generator host, each with its own --host, through any parallel
 launcher. The servers start with empty disks and stop after the last run. The first generator prints each
-run's report and load table, and keeps them in --output-directory.
+run's reports, and keeps them in --output-directory. It also passes each fault of a workload to its servers.
 """
 
 import argparse
@@ -13,14 +13,20 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from host_load import LoadSampler, Sample, format_load_table, summarize_load
+from host_faults import Machine
+from host_load import LoadSampler, Sample, format_load_table, measure_syncs_ms, summarize_load
+from time_report import Probes, format_time_report
 
 # Bounds the wait for all hosts to join, and then for all nodes to be healthy.
 START_TIMEOUT_S = 180
+REPLY_TIMEOUT_S = 20
+ROUND_TRIP_COUNT = 10
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -36,46 +42,101 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--server-binary", help="another version for the servers [default: --binary]")
     parser.add_argument("--other-writers", action="store_true", help="omit `folkring bench --exclusive`")
     parser.add_argument("--port", type=int, default=7290, help="the first generator uses ports from this one")
+    parser.add_argument("--base-port", type=int, default=7400, help="that of `folkring cluster init`")
     arguments = parser.parse_args()
     arguments.generators = arguments.generators.split(",")
     arguments.server_binary = arguments.server_binary or arguments.binary
     return arguments
 
 
-def join_run(arguments: argparse.Namespace) -> socket.socket:
-    """Returns a connection to the first generator once every host has joined."""
+class Connection:
+    """Carries lines of JSON: the first generator's requests to a host, and that host's replies."""
+
+    def __init__(self, stream: socket.socket) -> None:
+        self.stream, self.reader = stream, stream.makefile()
+
+    def send_value(self, value: Any) -> None:
+        self.stream.sendall(json.dumps(value).encode() + b"\n")
+
+    def receive_value(self) -> Any:
+        if not (line := self.reader.readline()):
+            raise ConnectionError("the other host has stopped")
+        return json.loads(line)
+
+    def request_value(self, name: str) -> Any:
+        self.send_value([name])
+        return self.receive_value()
+
+    def serve_requests(self, handlers: dict[str, Callable[..., Any]], last_name: str) -> None:
+        name = None
+        while name != last_name:
+            name, *parameters = self.receive_value()
+            try:
+                reply = handlers[name](*parameters)
+            except (OSError, ValueError, subprocess.CalledProcessError) as error:
+                reply = f"{name} failed: {error}"
+            self.send_value(reply)
+
+
+def join_run(arguments: argparse.Namespace) -> Connection:
     deadline = time.monotonic() + START_TIMEOUT_S
     while True:
         try:
-            connection = socket.create_connection((arguments.generators[0], arguments.port))
-            break
+            connection = Connection(socket.create_connection((arguments.generators[0], arguments.port)))
+            connection.send_value(arguments.host)
+            return connection
         except OSError:
             if time.monotonic() > deadline:
                 raise
             time.sleep(0.5)
-    if not connection.recv(1):
-        sys.exit("the first generator stopped before every host had joined")
-    return connection
-
-
-def send_samples(connection: socket.socket, host: str, sampler: LoadSampler) -> None:
-    """Waits until the first generator has closed its direction of `connection`, after the last run."""
-    with connection:
-        connection.recv(1)
-        connection.sendall(json.dumps({host: sampler.samples}).encode())
 
 
 def run_server(arguments: argparse.Namespace, data_directory: Path, sampler: LoadSampler) -> None:
-    command = [arguments.server_binary, "machine", "--bundle", arguments.directory / "bundle"]
-    command += ["--host", arguments.host, "--data-directory", data_directory]
-    subprocess.run([*command, "--initialize"], check=True, stdout=subprocess.DEVNULL)
-    connection = join_run(arguments)
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as supervisor:
-        try:
-            send_samples(connection, arguments.host, sampler)
-        finally:
-            supervisor.terminate()
+    bundle = arguments.directory / "bundle"
+    machine = Machine(arguments.server_binary, bundle, arguments.host, arguments.base_port, data_directory)
+    handlers: dict[str, Callable[..., Any]] = {
+        "ping": lambda: None,
+        "syncs": lambda: measure_syncs_ms(data_directory),
+        "start": machine.start_supervisor,
+        "start_fault": machine.start_fault,
+        "end_fault": machine.end_fault,
+        "samples": lambda: sampler.samples,
+    }
+    try:
+        join_run(arguments).serve_requests(handlers, "samples")
+    finally:
+        machine.stop_supervisor()
     shutil.copytree(data_directory / "logs", arguments.output_directory / "logs", dirs_exist_ok=True)
+
+
+def probe_servers(connections: list[Connection]) -> Probes:
+    probes = Probes([], [])
+    for connection in connections:
+        for _ in range(ROUND_TRIP_COUNT):
+            started_at = time.monotonic()
+            connection.request_value("ping")
+            probes.round_trips_ms.append((time.monotonic() - started_at) * 1e3)
+        probes.syncs_ms += connection.request_value("syncs")
+    return probes
+
+
+def forward_faults(
+    listener: socket.socket, hosts: dict[int, str], connections: dict[str, Connection]
+) -> None:
+    """Serves the `--fault-socket` of `folkring bench`. `hosts` is indexed by machine id."""
+    while True:
+        with listener.accept()[0] as stream:
+            request = Connection(stream).receive_value()
+            fault, targets = request["fault"], {id_: hosts[id_] for id_ in request["machine_ids"]}
+            for machine_id, host in targets.items():
+                parameters = fault and [fault["kind"], fault["magnitude"], machine_id, list(targets.values())]
+                connections[host].send_value(["start_fault", *parameters] if fault else ["end_fault"])
+            errors = [
+                f"{host}: {error}"
+                for host in targets.values()
+                if (error := connections[host].receive_value())
+            ]
+            stream.sendall("; ".join(errors).encode() + b"\n")
 
 
 def fetch_status(arguments: argparse.Namespace) -> Any:
@@ -83,26 +144,26 @@ def fetch_status(arguments: argparse.Namespace) -> Any:
     return json.loads(subprocess.run(command, capture_output=True, check=False).stdout or "{}")
 
 
-def wait_until_healthy(arguments: argparse.Namespace) -> None:
+def wait_until_healthy(arguments: argparse.Namespace) -> Any:
     deadline = time.monotonic() + START_TIMEOUT_S
     while True:
         status = fetch_status(arguments)
         nodes = [node for machine in status.get("machines", []) for node in machine["nodes"]]
         if nodes and all(node["healthy"] for node in nodes):
-            return
+            return status
         if time.monotonic() > deadline:
             sys.exit(f"the cluster is not healthy after {START_TIMEOUT_S} s: {status.get('problems')}")
         time.sleep(1)
 
 
-def run_workloads(arguments: argparse.Namespace) -> bool:
-    """Returns whether every run passed."""
+def run_workloads(arguments: argparse.Namespace, fault_socket: Path) -> bool:
+    """Returns whether every run passed. Only the first generator connects to `fault_socket`."""
     index, are_all_passed = arguments.generators.index(arguments.host), True
-    wait_until_healthy(arguments)
     for run_index, run_arguments in enumerate(arguments.run):
         path = arguments.output_directory / f"run-{run_index}"
         path.with_suffix(".json").write_text("")
         command = [arguments.binary, "bench", *shlex.split(run_arguments), "--directory", arguments.directory]
+        command += [] if "--external-faults" in command else ["--fault-socket", fault_socket]
         command += [] if arguments.other_writers else ["--exclusive"]
         command += ["--timeline", "--output", path.with_suffix(".json")]
         command += ["--generator-count", str(len(arguments.generators)), "--generator-index", str(index)]
@@ -119,8 +180,7 @@ def describe_roles(machine: Any) -> str:
     return "+".join(sorted(roles))
 
 
-def report_runs(arguments: argparse.Namespace, samples: dict[str, list[Sample]]) -> None:
-    (arguments.output_directory / "samples.json").write_text(json.dumps(samples))
+def report_runs(arguments: argparse.Namespace, probes: Probes, samples: dict[str, list[Sample]]) -> None:
     for run_index, run_arguments in enumerate(arguments.run):
         path = arguments.output_directory / f"run-{run_index}"
         print(f"folkring bench {run_arguments}")
@@ -131,33 +191,47 @@ def report_runs(arguments: argparse.Namespace, samples: dict[str, list[Sample]])
         machines = json.loads(path.with_suffix(".status").read_text()).get("machines", [])
         roles = {machine["host"]: describe_roles(machine) for machine in machines}
         start_s = report["measured_from_unix_s"]
-        end_s = start_s + len(report["timeline"]["cleared"])
         loads = [
-            (roles.get(host, "generator"), host, summarize_load(host_samples, start_s, end_s))
+            (roles.get(host, "generator"), host, load)
             for host, host_samples in samples.items()
+            if (load := summarize_load(host_samples, start_s, start_s + report["duration_s"]))
         ]
-        table = format_load_table(loads)
-        path.with_suffix(".load").write_text(table)
-        print(path.with_suffix(".txt").read_text(), table, sep="\n")
+        path.with_suffix(".load").write_text(format_load_table(sorted(loads)))
+        path.with_suffix(".time").write_text(format_time_report(report, probes, loads))
+        print(path.with_suffix(".txt").read_text(), path.with_suffix(".time").read_text(), sep="\n")
 
 
-def coordinate_runs(arguments: argparse.Namespace, sampler: LoadSampler) -> bool:
-    peer_count = arguments.server_count + len(arguments.generators) - 1
+def accept_hosts(arguments: argparse.Namespace) -> dict[str, Connection]:
+    peer_count, connections = arguments.server_count + len(arguments.generators) - 1, {}
     with socket.create_server((arguments.host, arguments.port), backlog=peer_count) as listener:
         listener.settimeout(START_TIMEOUT_S)
-        connections = [listener.accept()[0] for _ in range(peer_count)]
-    for connection in connections:
-        connection.sendall(b"\n")
-    are_all_passed = run_workloads(arguments)
+        for _ in range(peer_count):
+            connection = Connection(listener.accept()[0])
+            connection.stream.settimeout(REPLY_TIMEOUT_S)
+            connections[connection.receive_value()] = connection
+    return connections
+
+
+def coordinate_runs(arguments: argparse.Namespace, fault_socket: Path, sampler: LoadSampler) -> bool:
+    connections = accept_hosts(arguments)
+    servers = [connection for host, connection in connections.items() if host not in arguments.generators]
+    probes = probe_servers(servers)
+    for connection in servers:
+        connection.request_value("start")
+    hosts = {machine["machine_id"]: machine["host"] for machine in wait_until_healthy(arguments)["machines"]}
+    listener = socket.create_server(str(fault_socket), family=socket.AF_UNIX)
+    threading.Thread(target=forward_faults, args=[listener, hosts, connections], daemon=True).start()
+    for host in arguments.generators[1:]:
+        connections[host].request_value("start")
+    are_all_passed = run_workloads(arguments, fault_socket)
     samples = {arguments.host: sampler.samples}
-    for connection in connections:
+    for host, connection in connections.items():
         try:
-            connection.settimeout(10)
-            connection.shutdown(socket.SHUT_WR)
-            samples.update(json.load(connection.makefile()))
-        except (OSError, ValueError) as error:
-            print(f"a host sent no load samples: {error}", file=sys.stderr)
-    report_runs(arguments, samples)
+            samples[host] = connection.request_value("samples")
+        except OSError as error:
+            print(f"host {host} sent no load samples: {error}", file=sys.stderr)
+    (arguments.output_directory / "samples.json").write_text(json.dumps(samples))
+    report_runs(arguments, probes, samples)
     return are_all_passed
 
 
@@ -165,15 +239,17 @@ def main() -> None:
     arguments = parse_arguments()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     sampler = LoadSampler(arguments.data_directory)
-    if arguments.host == arguments.generators[0]:
-        sys.exit(0 if coordinate_runs(arguments, sampler) else 1)
-    if arguments.host in arguments.generators:
-        connection = join_run(arguments)
-        run_workloads(arguments)
-        send_samples(connection, arguments.host, sampler)
-        return
-    with tempfile.TemporaryDirectory(dir=arguments.data_directory) as data_directory:
-        run_server(arguments, Path(data_directory), sampler)
+    with tempfile.TemporaryDirectory(dir=arguments.data_directory) as directory:
+        fault_socket = Path(directory) / "faults"
+        if arguments.host == arguments.generators[0]:
+            sys.exit(0 if coordinate_runs(arguments, fault_socket, sampler) else 1)
+        elif arguments.host in arguments.generators:
+            connection = join_run(arguments)
+            connection.serve_requests({"start": lambda: None}, "start")
+            run_workloads(arguments, fault_socket)
+            connection.serve_requests({"samples": lambda: sampler.samples}, "samples")
+        else:
+            run_server(arguments, Path(directory), sampler)
 
 
 if __name__ == "__main__":

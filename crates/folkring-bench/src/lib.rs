@@ -18,6 +18,7 @@ mod run;
 mod schedule;
 mod search;
 pub mod servers;
+mod stalls;
 pub mod system;
 pub mod workload;
 

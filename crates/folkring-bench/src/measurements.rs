@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use crate::latencies::Latencies;
 use crate::observations::Observation;
+use crate::stalls::{Sample, StallFreeMeasurements};
 use crate::system::StageTimes;
 
 /// The kinds of request whose latencies are reported separately.
@@ -183,6 +184,9 @@ pub(crate) struct Measurements {
     /// The sampled loops that cleared at their first attempt.
     pub stage_samples: Vec<StageTimes>,
     pub overload_cancel_stage_samples: Vec<StageTimes>,
+    pub stall_free: StallFreeMeasurements,
+    /// The generators' own stalls in the measured time.
+    pub stall_durations: Latencies,
     /// By the name of the server.
     pub by_gateway: BTreeMap<String, GatewayMeasurements>,
     /// Scheduled times and observations that wait for the real times of the faults. They stay on their generator.
@@ -195,7 +199,16 @@ impl Measurements {
         get_or_extend(&mut self.seconds, (offset_us / 1_000_000) as usize)
     }
 
-    pub fn record_clearing(&mut self, offset_us: u64, latency_us: u64) {
+    /// Records a latency among all requests, and later among the stall-free ones unless it is omitted.
+    pub fn record_latency(&mut self, series: Series, scheduled_us: u64, latency_us: Option<u64>) {
+        self[series].record_latency(latency_us);
+        self.stall_free.add_sample(scheduled_us, Sample::Latency { series, latency_us });
+    }
+
+    /// `offset_us` is the time of the acknowledgement, from the end of warmup.
+    pub fn record_clearing(&mut self, offset_us: u64, scheduled_us: u64, latency_us: u64) {
+        let second_index = (offset_us / 1_000_000) as usize;
+        self.stall_free.add_sample(scheduled_us, Sample::Clearing { second_index, latency_us });
         self.get_second_mut(offset_us).cleared.record_latency(Some(latency_us));
         *get_or_extend(&mut self.cleared_counts, (offset_us / 1000) as usize) += 1;
     }
@@ -227,6 +240,8 @@ impl AddAssign for Measurements {
         }
         self.stage_samples.extend(other.stage_samples);
         self.overload_cancel_stage_samples.extend(other.overload_cancel_stage_samples);
+        self.stall_free += other.stall_free;
+        self.stall_durations += other.stall_durations;
         self.deferred_observations.extend(other.deferred_observations);
         self.in_doubt_ms = self.in_doubt_ms.max(other.in_doubt_ms);
         if let Some(duration_s) = other.resync_s {
@@ -270,7 +285,7 @@ pub(crate) fn get_or_extend<T: Default>(elements: &mut Vec<T>, index: usize) -> 
     &mut elements[index]
 }
 
-fn merge_elements<T: Default>(totals: &mut Vec<T>, parts: Vec<T>, merge: impl Fn(&mut T, T)) {
+pub(crate) fn merge_elements<T: Default>(totals: &mut Vec<T>, parts: Vec<T>, merge: impl Fn(&mut T, T)) {
     for (index, part) in parts.into_iter().enumerate() {
         merge(get_or_extend(totals, index), part);
     }

@@ -40,7 +40,9 @@ impl Measurements {
         }
         let get_phase = || schedule.get_phase(scheduled_us);
         match observation {
-            Observation::Result { series, latency_us } => self.count_result(get_phase(), series, latency_us),
+            Observation::Result { series, latency_us } => {
+                self.count_result(get_phase(), series, scheduled_us, latency_us)
+            }
             Observation::Clearing { attributes, leg_count, is_cleared, is_undetermined } => {
                 let (sample, class_index) =
                     (ClearCounts::from_result(is_cleared), attributes.class_index.into());
@@ -56,7 +58,7 @@ impl Measurements {
                 }
             }
             Observation::FeedLag { lag_us } if get_phase() == Phase::Ordinary => {
-                self[Series::FeedLag].record_latency(lag_us)
+                self.record_latency(Series::FeedLag, scheduled_us, lag_us)
             }
             Observation::FeedLag { .. } => {}
             Observation::Resolution { resolved_at_us } => {
@@ -69,18 +71,18 @@ impl Measurements {
         }
     }
 
-    fn count_result(&mut self, phase: Phase, series: Series, latency_us: Option<u64>) {
+    fn count_result(&mut self, phase: Phase, series: Series, scheduled_us: u64, latency_us: Option<u64>) {
         match phase {
             Phase::Ordinary => {
                 self[Counter::OrdinaryRequests] += 1;
                 self[Counter::OrdinaryFailures] += u64::from(latency_us.is_none());
-                self[series].record_latency(latency_us);
+                self.record_latency(series, scheduled_us, latency_us);
                 if series == Series::HotCancel {
-                    self[Series::Cancel].record_latency(latency_us);
+                    self.record_latency(Series::Cancel, scheduled_us, latency_us);
                 }
             }
             Phase::Overload if matches!(series, Series::Cancel | Series::HotCancel) => {
-                self[Series::OverloadCancel].record_latency(latency_us);
+                self.record_latency(Series::OverloadCancel, scheduled_us, latency_us);
             }
             _ => {}
         }

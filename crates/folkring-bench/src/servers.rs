@@ -7,6 +7,11 @@ use anyhow::{Result, bail};
 pub use crate::generator::OfferFilter;
 use crate::workload::Fault;
 
+/// The role under which the sequencer that leads is reported.
+pub(crate) const LEADER_ROLE: &str = "leader";
+/// Among the leader's counters.
+pub(crate) const MAP_VERSION_GAUGE: &str = "map_version";
+
 /// The cumulative resource use of one server process.
 #[derive(Clone, Debug, Default)]
 pub struct NodeSample {

@@ -1,4 +1,4 @@
-//! Applies the faults that a `LocalCluster` has recorded for this node's machine.
+//! Applies the faults that a `LocalCluster` or `benchmarks/multi_host.py` has recorded for this node's machine.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,7 +36,7 @@ impl FaultInjector {
     }
 
     pub fn poll_faults(&mut self, task: &mut Context, map: &ClusterMap, transport: &mut Transport) {
-        if !map.is_local {
+        if !map.is_local && self.file_system.is_none() {
             return;
         }
         while let Poll::Ready(Some(())) = self.reload.poll_recv(task) {

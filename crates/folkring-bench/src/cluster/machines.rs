@@ -1,6 +1,7 @@
-//! The machines of a cluster whose directory is on this host: resource use for any cluster, faults for a local one.
+//! The machines of a cluster whose directory is on this host: their resource use and their faults.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use folkring_book::OfferId;
@@ -10,15 +11,15 @@ use folkring_deployment::local::{self, LocalCluster};
 use folkring_host::status::{ClusterStatus, MachineStatus};
 use parking_lot::Mutex;
 
-use crate::servers::{FaultTargets, NodeSample, Servers};
+use super::fault_socket::request_fault;
+use crate::servers::{FaultTargets, LEADER_ROLE, MAP_VERSION_GAUGE, NodeSample, Servers};
 use crate::workload::{Fault, FaultKind, FaultTarget};
-
-/// The role under which the sequencer that leads is reported.
-const LEADER_ROLE: &str = "leader";
 
 pub struct ClusterMachines {
     directory: ClusterDirectory,
     local: Option<LocalCluster>,
+    /// Receives the faults instead of `local`.
+    fault_socket: Option<PathBuf>,
     /// The latest observation. A status query waits for dead nodes, which would delay a fault.
     observation: Mutex<Option<(ClusterStatus, Vec<NodeSample>)>>,
     destroyed_machine_ids: Mutex<BTreeSet<u32>>,
@@ -28,13 +29,23 @@ impl ClusterMachines {
     pub fn open(directory: ClusterDirectory) -> Result<Self> {
         let local =
             directory.read_map()?.is_local.then(|| LocalCluster::open(directory.clone())).transpose()?;
-        Ok(Self { directory, local, observation: Mutex::default(), destroyed_machine_ids: Mutex::default() })
+        Ok(Self {
+            directory,
+            local,
+            fault_socket: None,
+            observation: Mutex::default(),
+            destroyed_machine_ids: Mutex::default(),
+        })
     }
 
     /// Keeps a temporary cluster running until the result is dropped.
     pub fn from_local(cluster: LocalCluster) -> Result<Self> {
         let machines = Self::open(cluster.directory().clone())?;
         Ok(Self { local: Some(cluster), ..machines })
+    }
+
+    pub fn with_fault_socket(self, fault_socket: Option<PathBuf>) -> Self {
+        Self { fault_socket, ..self }
     }
 
     pub fn directory(&self) -> &ClusterDirectory {
@@ -61,6 +72,7 @@ impl ClusterMachines {
             let process = processes.iter().find(|process| process.node_id == node.node_id);
             let (cpu_s, resident_bytes) =
                 process.map(|process| (process.cpu_seconds, process.resident_bytes)).or(reported)?;
+            counters.extend(node.is_leader.then(|| (MAP_VERSION_GAUGE.to_owned(), status.map_version)));
             let role = if node.is_leader { LEADER_ROLE.to_owned() } else { node.role.clone() };
             Some(NodeSample {
                 node_id: node.node_id.into(),
@@ -88,11 +100,14 @@ impl Servers for ClusterMachines {
 
     /// `destroy` deletes a machine's data, so a cluster must have been created for fault injection.
     fn can_inject_faults(&self) -> bool {
-        self.local.is_some() && self.directory.read_config().is_ok_and(|config| config.fault_injection)
+        self.fault_socket.is_some()
+            || (self.local.is_some()
+                && self.directory.read_config().is_ok_and(|config| config.fault_injection))
     }
 
     fn select_targets(&self, fault: &Fault, random_value: u64) -> Result<FaultTargets> {
-        let observation = self.observation.lock().clone();
+        // Several hosts are sampled so rarely that the roles may have moved.
+        let observation = self.observation.lock().clone().filter(|_| self.is_single_host());
         let (mut status, samples) = observation.map_or_else(|| self.observe_nodes(), Ok)?;
         status.machines.retain(|machine| !self.destroyed_machine_ids.lock().contains(&machine.machine_id));
         ensure!(!status.machines.is_empty(), "every machine has been destroyed");
@@ -109,6 +124,12 @@ impl Servers for ClusterMachines {
     }
 
     fn start_fault(&self, fault: &Fault, machine_ids: &[u32]) -> Result<()> {
+        if fault.kind == FaultKind::Destroy {
+            self.destroyed_machine_ids.lock().extend(machine_ids);
+        }
+        if let Some(path) = &self.fault_socket {
+            return request_fault(path, Some(fault), machine_ids);
+        }
         let local_fault = match fault.kind {
             FaultKind::PowerLoss => local::Fault::PowerLoss,
             FaultKind::Pause => local::Fault::Pause,
@@ -118,10 +139,7 @@ impl Servers for ClusterMachines {
             FaultKind::BandwidthLimit => local::Fault::BandwidthLimit { mbit_per_s: fault.magnitude },
             FaultKind::Partition => local::Fault::Partition,
             FaultKind::OneWayPartition => local::Fault::OneWayPartition,
-            FaultKind::Destroy => {
-                self.destroyed_machine_ids.lock().extend(machine_ids);
-                local::Fault::Destroy
-            }
+            FaultKind::Destroy => local::Fault::Destroy,
         };
         self.get_local()?.inject_fault(machine_ids, local_fault)
     }
@@ -129,7 +147,10 @@ impl Servers for ClusterMachines {
     fn end_fault(&self, machine_ids: &[u32]) -> Result<()> {
         let mut machine_ids = machine_ids.to_vec();
         machine_ids.retain(|machine_id| !self.destroyed_machine_ids.lock().contains(machine_id));
-        self.get_local()?.recover_machines(&machine_ids)
+        match &self.fault_socket {
+            Some(path) => request_fault(path, None, &machine_ids),
+            None => self.get_local()?.recover_machines(&machine_ids),
+        }
     }
 }
 
@@ -140,8 +161,13 @@ fn select_machines<'a>(
     random_value: u64,
 ) -> Vec<&'a MachineStatus> {
     let sum_cpu_ms = |machine: &MachineStatus, role: Option<&str>| -> u64 {
+        // A standby proxy can have used more CPU time than its successor, but its fault affects no write.
+        let is_standby = |node_id| {
+            machine.nodes.iter().any(|node| u64::from(node.node_id) == node_id && node.job == "standby proxy")
+        };
         let nodes = samples.iter().filter(|node| {
-            node.machine_id == machine.machine_id && role.is_none_or(|role| role == node.role)
+            node.machine_id == machine.machine_id
+                && role.is_none_or(|role| role == node.role && !is_standby(node.node_id))
         });
         nodes.map(|node| 1 + (node.cpu_s * 1e3) as u64).sum()
     };

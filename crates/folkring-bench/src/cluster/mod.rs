@@ -1,6 +1,7 @@
 //! A Folkring cluster as the system under test, through the client library that users get.
 
 pub(crate) mod conversion;
+mod fault_socket;
 mod http;
 mod link;
 mod machines;

@@ -13,6 +13,7 @@ use super::progress::Progress;
 use super::replica::WorkerPartition;
 use crate::clock::Clock;
 use crate::options::RunOptions;
+use crate::stalls::StallLog;
 use crate::workload::Workload;
 
 pub(crate) struct Context {
@@ -26,6 +27,7 @@ pub(crate) struct Context {
     pub clients: ClientLayout,
     pub mailboxes: Mailboxes,
     pub progress: Progress,
+    pub stalls: StallLog,
     /// The terms that this generator has posted. `None` for the only generator, which records the whole feed.
     own_posts: Option<BloomFilter>,
     /// The number of partitions of the non-hot offers. Those from `worker_count` on are not sampled.
@@ -50,6 +52,7 @@ impl Context {
             market,
             worker_count,
             progress,
+            stalls: StallLog::default(),
             own_posts,
             partition_count,
         })

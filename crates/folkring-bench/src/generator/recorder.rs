@@ -16,6 +16,7 @@ use crate::clock::ms_to_us;
 use crate::measurements::{Counter, GatewayMeasurements, Measurements, Series};
 use crate::observations::Observation;
 use crate::schedule::{Phase, Schedule};
+use crate::stalls::Sample;
 use crate::system::Response;
 
 /// Each generator measures the feed lag of about this many changes per second, on every stream.
@@ -89,7 +90,8 @@ impl Observer for Recorder<'_> {
             _ => return,
         }
         if self.schedule.get_phase(request.scheduled_us) != Phase::Overload {
-            measurements[Series::SendDelay].record_latency(Some(now_us - request.scheduled_us));
+            let scheduled_us = request.scheduled_us;
+            measurements.record_latency(Series::SendDelay, scheduled_us, Some(now_us - scheduled_us));
         }
     }
 
@@ -116,8 +118,13 @@ impl Observer for Recorder<'_> {
                 (&response.outcome, request.purpose, request.attempt_count)
         {
             server.cleared.record_latency(Some(now_us - request.scheduled_us));
-            let sample = self.list_stage_times(request, response, now_us);
-            self.records.measurements.stage_samples.extend(sample);
+            if let Some(times) = self.list_stage_times(request, response, now_us) {
+                let measurements = &mut self.records.measurements;
+                measurements
+                    .stall_free
+                    .add_sample(request.scheduled_us, Sample::Stages(Box::new(times.clone())));
+                measurements.stage_samples.push(times);
+            }
         }
         if let Purpose::Trader { series: Series::Cancel | Series::HotCancel, .. } = request.purpose
             && let Some(sample) = self.list_stage_times(request, response, now_us)
@@ -177,7 +184,7 @@ impl Recorder<'_> {
                 records.measurements[Counter::ClearedInvalidProposals] += u64::from(!attributes.is_valid);
                 if let Some(offset_us) = self.schedule.get_offset_us(now_us) {
                     let latency_us = now_us - request.scheduled_us;
-                    records.measurements.record_clearing(offset_us, latency_us);
+                    records.measurements.record_clearing(offset_us, request.scheduled_us, latency_us);
                 }
             }
             // The cancel of a closed offer changes nothing, so it has no feed lag.

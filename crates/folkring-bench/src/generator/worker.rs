@@ -162,6 +162,7 @@ impl Worker {
             .loaded_offer_count
             .fetch_add(std::mem::take(&mut records.loaded_offer_count), Ordering::Relaxed);
         records.efficiency.advance_time(started_at_us, schedule, replica, &context.progress);
+        records.measurements.stall_free.decide_observed_samples(&context.stalls);
         if let Some(reason) = records.load_rejection {
             bail!("a post of the initial book was rejected with reason {reason}");
         }

@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use super::ClearingGap;
-use crate::measurements::Second;
+use super::{ClearingGap, Timeline};
 
-/// A second is slow if its p99 exceeds that of the run's median second by this factor, or if no loop cleared in it.
+/// A second is slow if its stall-free p99 exceeds that of the run's median second by this factor, or if no loop cleared in it.
 const SLOW_FACTOR: f64 = 2.0;
 
 /// Except for `gap_ms`, it covers the whole seconds of the timeline from the one in which the period starts.
@@ -17,6 +16,7 @@ pub struct Impact {
     pub gap_ms: u64,
     /// The highest p99 of the loops that cleared within one second.
     pub worst_p99_ms: Option<f64>,
+    pub worst_stall_free_p99_ms: Option<f64>,
     pub slow_second_count: usize,
     /// Attempts that were refused, timed out or had an unknown outcome.
     pub failed_attempt_count: u64,
@@ -24,35 +24,35 @@ pub struct Impact {
 }
 
 pub(super) struct ImpactMeter<'a> {
-    seconds: &'a [Second],
+    timeline: &'a Timeline,
     gaps: &'a [ClearingGap],
     pub median_p99_ms: Option<f64>,
 }
 
-fn get_p99_ms(second: &Second) -> Option<f64> {
-    second.cleared.get_quantile_ms(0.99)
-}
-
 impl<'a> ImpactMeter<'a> {
-    pub fn new(seconds: &'a [Second], gaps: &'a [ClearingGap]) -> Self {
-        let mut p99s_ms = Vec::from_iter(seconds.iter().filter_map(get_p99_ms));
+    pub fn new(timeline: &'a Timeline, gaps: &'a [ClearingGap]) -> Self {
+        let mut p99s_ms = Vec::from_iter(timeline.stall_free_p99_ms.iter().flatten().copied());
         p99s_ms.sort_by(f64::total_cmp);
-        Self { seconds, gaps, median_p99_ms: p99s_ms.get(p99s_ms.len() / 2).copied() }
+        Self { timeline, gaps, median_p99_ms: p99s_ms.get(p99s_ms.len() / 2).copied() }
     }
 
     pub fn measure_impact(&self, times_s: Range<f64>) -> Impact {
-        let second_count = (times_s.end as usize).saturating_sub(times_s.start as usize).max(1);
-        let seconds = || self.seconds.iter().skip(times_s.start as usize).take(second_count);
-        let limit_ms = SLOW_FACTOR * self.median_p99_ms.unwrap_or(0.0);
+        let (timeline, start_index) = (self.timeline, times_s.start as usize);
+        let end_index = (times_s.end as usize).max(start_index + 1).min(timeline.cleared.len());
+        let indexes = || start_index.min(end_index)..end_index;
+        let find_worst =
+            |p99s_ms: &[Option<f64>]| p99s_ms[indexes()].iter().flatten().copied().reduce(f64::max);
+        let is_slow = |p99_ms: &&Option<f64>| {
+            p99_ms.zip(self.median_p99_ms).is_none_or(|(p99_ms, median_ms)| p99_ms > SLOW_FACTOR * median_ms)
+        };
         let gaps = self.gaps.iter().filter(|gap| gap.overlaps(&times_s));
         Impact {
             gap_ms: gaps.map(|gap| gap.duration_ms).max().unwrap_or(0),
-            worst_p99_ms: seconds().filter_map(get_p99_ms).reduce(f64::max),
-            slow_second_count: seconds()
-                .filter(|second| get_p99_ms(second).is_none_or(|p99| p99 > limit_ms))
-                .count(),
-            failed_attempt_count: seconds().map(|second| second.failed_attempt_count).sum(),
-            refused_attempt_count: seconds().map(|second| second.refused_attempt_count).sum(),
+            worst_p99_ms: find_worst(&timeline.cleared_p99_ms),
+            worst_stall_free_p99_ms: find_worst(&timeline.stall_free_p99_ms),
+            slow_second_count: timeline.stall_free_p99_ms[indexes()].iter().filter(is_slow).count(),
+            failed_attempt_count: timeline.failed_attempts[indexes()].iter().sum(),
+            refused_attempt_count: timeline.refused_attempts[indexes()].iter().sum(),
         }
     }
 }

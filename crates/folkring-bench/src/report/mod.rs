@@ -7,6 +7,7 @@ mod impact;
 mod rates;
 mod recovery;
 mod stages;
+mod stall_free;
 mod text;
 mod usage;
 
@@ -20,6 +21,7 @@ pub(crate) use recovery::find_disturbance_start_s;
 pub use recovery::{FaultResult, OverloadResult};
 use serde::Serialize;
 pub use stages::StageSummary;
+pub use stall_free::{StallFreeLatency, StallFreeReport};
 pub(crate) use usage::UsageMonitor;
 pub use usage::{RoleUsage, ServerUsage};
 
@@ -109,22 +111,29 @@ pub struct Timeline {
     pub cleared: Vec<u64>,
     pub missed: Vec<u64>,
     pub failed_attempts: Vec<u64>,
+    pub refused_attempts: Vec<u64>,
     pub cleared_p50_ms: Vec<Option<f64>>,
     pub cleared_p99_ms: Vec<Option<f64>>,
+    /// A second that keeps less than 70% of its loops has the p99 of all.
+    pub stall_free_p99_ms: Vec<Option<f64>>,
 }
 
 impl Timeline {
     fn new(workload: &Workload, measurements: &Measurements) -> Self {
         let mut timeline = Self::default();
         let mut windows = measurements.efficiency.windows.chunks((1_000_000 / WINDOW_US) as usize);
-        for second in measurements.seconds.iter().take(workload.duration_s.ceil() as usize) {
+        for (index, second) in
+            measurements.seconds.iter().enumerate().take(workload.duration_s.ceil() as usize)
+        {
             timeline.proposals.push(second.proposal_count);
             timeline.trader_operations.push(second.trader_operation_count);
             timeline.cleared.push(second.cleared.count_samples());
             timeline.missed.push(windows.next().into_iter().flatten().map(|counts| counts.missed).sum());
             timeline.failed_attempts.push(second.failed_attempt_count);
+            timeline.refused_attempts.push(second.refused_attempt_count);
             timeline.cleared_p50_ms.push(second.cleared.get_quantile_ms(0.5));
             timeline.cleared_p99_ms.push(second.cleared.get_quantile_ms(0.99));
+            timeline.stall_free_p99_ms.push(stall_free::get_second_p99_ms(measurements, index));
         }
         timeline
     }
@@ -224,9 +233,10 @@ pub struct Report {
     pub latency_ms: BTreeMap<&'static str, LatencySummary>,
     pub stages_ms: Vec<StageSummary>,
     pub overload_cancel_stages_ms: Vec<StageSummary>,
+    pub stall_free: StallFreeReport,
     /// Every loop that cleared after warmup, as in `timeline`.
     pub all_phases_cleared_latency_ms: Option<LatencySummary>,
-    /// The median over the seconds of their cleared p99, against which a second of a fault counts as slow.
+    /// The median over the seconds of their stall-free p99, against which a second of a fault counts as slow.
     pub median_second_p99_ms: Option<f64>,
     pub spreads: Vec<Spread>,
     pub efficiency: BTreeMap<String, EfficiencySlice>,
@@ -249,8 +259,8 @@ impl Report {
         let rates = Rates::new(workload, measurements);
         let latencies = Series::NAMES.into_iter().zip(&measurements.latencies);
         let gaps = gaps::find_clearing_gaps(&measurements.cleared_counts, workload.duration_s);
-        let second_count = measurements.seconds.len().min(workload.duration_s.ceil() as usize);
-        let meter = impact::ImpactMeter::new(&measurements.seconds[..second_count], &gaps);
+        let timeline = Timeline::new(workload, measurements);
+        let meter = impact::ImpactMeter::new(&timeline, &gaps);
         let faults = recovery::evaluate_faults(workload, &run_data, &meter);
         let mut all_cleared = Latencies::default();
         measurements.seconds.iter().for_each(|second| all_cleared += second.cleared.clone());
@@ -270,6 +280,7 @@ impl Report {
                 .filter_map(|(name, latencies)| Some((name, LatencySummary::new(latencies)?)))
                 .collect(),
             all_phases_cleared_latency_ms: LatencySummary::new(&all_cleared),
+            stall_free: StallFreeReport::new(measurements),
             median_second_p99_ms: meter.median_p99_ms,
             stages_ms: stages::summarize_stages(&measurements.stage_samples),
             overload_cancel_stages_ms: stages::summarize_stages(&measurements.overload_cancel_stage_samples),
@@ -299,7 +310,7 @@ impl Report {
             },
             servers: run_data.usage.and_then(|monitor| monitor.into_usage(rates.get_requests_per_s())),
             notes: run_data.notes,
-            timeline: Timeline::new(workload, measurements),
+            timeline,
             rates,
         };
         report.criteria = criteria::evaluate_criteria(&workload.pass, measurements, &report);

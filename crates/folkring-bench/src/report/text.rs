@@ -84,12 +84,20 @@ impl Report {
         let latency_title =
             if has_excluded_phases { "latency outside faults and overload (ms)" } else { "latency (ms)" };
         let all_phases = self.all_phases_cleared_latency_ms.filter(|_| has_excluded_phases);
+        let stall_free_stages =
+            if self.stall_free.stalls_ms.is_some() { &self.stall_free.stages_ms[..] } else { &[] };
         let tables = [
             self.build_criterion_table(),
             build_latency_table(latency_title, self.latency_ms.clone()),
             build_latency_table("latency in all phases (ms)", all_phases.map(|summary| ("cleared", summary))),
+            self.build_stall_free_table(),
+            build_latency_table(
+                "generators (ms)",
+                self.stall_free.stalls_ms.map(|summary| ("stall", summary)),
+            ),
             Table::new(["spread", "median", "worst"], spreads),
             build_stage_table("stage of cleared (ms)", &self.stages_ms),
+            build_stage_table("stage of cleared, stall-free (ms)", stall_free_stages),
             build_stage_table("stage of overload_cancel (ms)", &self.overload_cancel_stages_ms),
             self.build_fault_table(),
             self.build_impact_table(),
@@ -98,6 +106,24 @@ impl Report {
             self.build_role_table(),
         ];
         tables.into_iter().filter(|table| table.0.len() > 1).collect()
+    }
+
+    /// Empty if no generator stalled.
+    fn build_stall_free_table(&self) -> Table {
+        let latencies = self.stall_free.latency_ms.iter().filter(|_| self.stall_free.stalls_ms.is_some());
+        let summaries = latencies.clone().map(|(&name, latency)| (name, latency.summary));
+        let Table(mut rows) = build_latency_table("stall-free latency (ms)", summaries);
+        let shares = latencies.map(|(_, latency)| {
+            format!(
+                "{:.1}%{}",
+                latency.omitted_share * 100.0,
+                if latency.is_valid { "" } else { ", invalid" }
+            )
+        });
+        rows.iter_mut()
+            .zip(std::iter::once("omitted".to_owned()).chain(shares))
+            .for_each(|(row, cell)| row.push(cell));
+        Table(rows)
     }
 
     fn build_criterion_table(&self) -> Table {
@@ -146,14 +172,23 @@ impl Report {
                 format_number(start_s),
                 impact.gap_ms.to_string(),
                 format_number(impact.worst_p99_ms),
+                format_number(impact.worst_stall_free_p99_ms),
                 impact.slow_second_count.to_string(),
                 impact.failed_attempt_count.to_string(),
                 impact.refused_attempt_count.to_string(),
             ]
         });
         let title = format!("impact (median second's p99: {} ms)", format_number(self.median_second_p99_ms));
-        let header =
-            [&title, "from (s)", "gap (ms)", "worst p99 (ms)", "slow seconds", "failed attempts", "refused"];
+        let header = [
+            &title,
+            "from (s)",
+            "gap (ms)",
+            "worst p99 (ms)",
+            "stall-free",
+            "slow seconds",
+            "failed attempts",
+            "refused",
+        ];
         Table::new(header, rows)
     }
 
@@ -188,11 +223,11 @@ impl Report {
         let (book, generator) = (&self.book, &self.generator);
         let mut lines = Vec::from_iter(self.servers.as_ref().map(|servers| {
             format!(
-                "servers: {} machines, {:.2} cores (busiest machine {:.2}), {:.1} CPU s per million requests",
+                "servers: {} machines, {:.2} cores (busiest machine {:.2}), {:.1} CPU s per million requests, {} elections, {} map changes",
                 servers.machine_count,
                 servers.cores,
                 servers.max_machine_cores,
-                servers.cpu_s_per_million_requests
+                servers.cpu_s_per_million_requests, servers.election_count, servers.map_change_count
             )
         }));
         lines.push(format!(
@@ -250,11 +285,13 @@ impl Report {
             let [proposals, cleared, missed, failed] =
                 [&timeline.proposals, &timeline.cleared, &timeline.missed, &timeline.failed_attempts]
                     .map(|counts| counts[index].to_string());
-            let [p50, p99] = [&timeline.cleared_p50_ms, &timeline.cleared_p99_ms]
-                .map(|values| format_number(values[index]));
-            [index.to_string(), proposals, cleared, missed, failed, p50, p99]
+            let [p50, p99, stall_free_p99] =
+                [&timeline.cleared_p50_ms, &timeline.cleared_p99_ms, &timeline.stall_free_p99_ms]
+                    .map(|values| format_number(values[index]));
+            [index.to_string(), proposals, cleared, missed, failed, p50, p99, stall_free_p99]
         });
-        Table::new(["s", "proposals", "cleared", "missed", "failed", "p50", "p99"], rows).to_string()
+        Table::new(["s", "proposals", "cleared", "missed", "failed", "p50", "p99", "stall-free p99"], rows)
+            .to_string()
     }
 }
 

@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::Spread;
 use crate::clock::Clock;
 use crate::schedule::Schedule;
-use crate::servers::{NodeSample, Servers};
+use crate::servers::{LEADER_ROLE, MAP_VERSION_GAUGE, NodeSample, Servers};
 
 const BYTES_PER_MIB: f64 = (1 << 20) as f64;
 /// Large clusters are sampled less often than once per second, to keep this many node samples per second.
@@ -47,6 +47,9 @@ pub struct ServerUsage {
     pub memory_growth_ratio: Option<f64>,
     /// The share of stale proposals that a gateway rejected without asking a shard.
     pub stale_filtered_share: Option<f64>,
+    pub election_count: u64,
+    pub map_change_count: u64,
+    pub median_tick_ms: Option<f64>,
     pub roles: BTreeMap<String, RoleUsage>,
 }
 
@@ -70,6 +73,9 @@ pub(crate) struct UsageMonitor {
     peak_machine_bytes: u64,
     peak_total_bytes_by_third: [u64; 3],
     observed_s: f64,
+    /// What the leader reported in each sample.
+    map_versions: Vec<u64>,
+    ticks_us: Vec<u64>,
 }
 
 impl UsageMonitor {
@@ -117,6 +123,10 @@ impl UsageMonitor {
     }
 
     fn add_differences(&mut self, mut sample: NodeSample) {
+        if sample.role == LEADER_ROLE {
+            self.map_versions.extend(sample.counters.remove(MAP_VERSION_GAUGE));
+            self.ticks_us.extend(sample.counters.get("sequencer_tick_us"));
+        }
         if let Some(previous) = self.previous_samples.remove(&sample.node_id) {
             let previous = if sample.cpu_s < previous.cpu_s { NodeSample::default() } else { previous };
             self.nodes.entry((sample.role.clone(), sample.node_id)).or_default().cpu_s +=
@@ -166,7 +176,15 @@ impl UsageMonitor {
             |name: &str| roles.values().filter_map(|role| role.counters.get(name)).sum::<u64>() as f64;
         let filtered_count = sum_counter("gateway_stale_filtered");
         let stale_count = filtered_count + sum_counter("gateway_stale_unfiltered");
+        self.ticks_us.sort_unstable();
         Some(ServerUsage {
+            election_count: sum_counter("sequencer_elections_won") as u64,
+            map_change_count: self
+                .map_versions
+                .last()
+                .zip(self.map_versions.first())
+                .map_or(0, |(last, first)| last.saturating_sub(*first)),
+            median_tick_ms: self.ticks_us.get(self.ticks_us.len() / 2).map(|&tick_us| tick_us as f64 / 1e3),
             stale_filtered_share: (stale_count > 0.0).then(|| filtered_count / stale_count),
             machine_count: self.machine_cpu_s.len(),
             is_single_host: self.is_single_host,

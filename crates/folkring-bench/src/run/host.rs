@@ -10,6 +10,7 @@ pub(super) enum Priority {
     Ordinary,
     Network,
     Worker,
+    StallObserver,
 }
 
 /// Returns whether the calling thread now has real-time priority, which needs `CAP_SYS_NICE` or an

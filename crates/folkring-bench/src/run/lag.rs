@@ -33,6 +33,7 @@ impl LagMeter {
         measurements: &mut Measurements,
         is_final: bool,
     ) {
+        measurements.stall_free.decide_observed_samples(&context.stalls);
         // A copy, because a worker waits while the lock is held.
         let samples = context.progress.get_lag_samples()[self.next_sample_index..].to_vec();
         for sample in samples {

@@ -15,6 +15,7 @@ mod results;
 mod scheduling;
 mod snapshots;
 mod stages;
+mod stall_observers;
 mod subscriber;
 #[cfg(test)]
 mod tests;

@@ -22,6 +22,7 @@ const MIN_GATEWAY_SAMPLE_COUNT: u64 = 200;
 pub(super) struct GeneratorResult {
     pub measurements: Measurements,
     pub load: Option<HostLoad>,
+    pub stalled_percent: f64,
     /// The synthetic offers in this generator's partition of the final book.
     pub final_offer_count: u64,
     pub snapshot_s: f64,
@@ -63,6 +64,12 @@ pub(super) fn merge_results(
     run_data: &mut RunData,
 ) -> Result<()> {
     let deferred_observations = std::mem::take(&mut result.measurements.deferred_observations);
+    result.measurements.stall_free.decide_all_samples(&context.stalls);
+    let stalls_us = context.stalls.list_durations_us(&schedule.measured_us);
+    result.stalled_percent = stalls_us.iter().sum::<u64>() as f64 / 1e4 / context.workload.duration_s;
+    stalls_us
+        .into_iter()
+        .for_each(|stall_us| result.measurements.stall_durations.record_latency(Some(stall_us)));
     let results = generators.gather_values(result)?;
     run_data.spreads = list_generator_spreads(&results);
     let mut errors = Vec::new();
@@ -84,6 +91,7 @@ pub(super) fn merge_results(
             (schedule.with_real_faults(&run_data.faults), Measurements::default());
         for (scheduled_us, observation) in deferred_observations {
             measurements.record_observation(&schedule, scheduled_us, observation);
+            measurements.stall_free.decide_all_samples(&context.stalls);
         }
         let results =
             generators.gather_values(GeneratorResult { measurements, ..GeneratorResult::default() })?;
@@ -95,7 +103,7 @@ pub(super) fn merge_results(
 
 fn list_generator_spreads(results: &[(usize, GeneratorResult)]) -> Vec<Spread> {
     type Getter = fn(&GeneratorResult) -> Option<f64>;
-    let quantities: [(&str, Getter); 13] = [
+    let quantities: [(&str, Getter); 14] = [
         ("cleared_p50_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.5)),
         ("cleared_p99_ms", |result| result.measurements[Series::Cleared].get_quantile_ms(0.99)),
         ("overload_cancel_p99_ms", |result| {
@@ -105,6 +113,7 @@ fn list_generator_spreads(results: &[(usize, GeneratorResult)]) -> Vec<Spread> {
         ("send_delay_p99_ms", |result| result.measurements[Series::SendDelay].get_quantile_ms(0.99)),
         ("busy_percent", |result| Some(result.load?.busy_percent)),
         ("stolen_percent", |result| Some(result.load?.stolen_percent)),
+        ("stalled_percent", |result| result.load.and(Some(result.stalled_percent))),
         ("memory_mib", |result| Some(result.load?.peak_memory_mib)),
         ("timeouts", |result| omit_zero(*result.measurements.reason_counts.get("TIMEOUT")?)),
         ("sent_messages_per_s", |result| omit_zero(result.measurements[Counter::SentMessagesPerS])),

@@ -19,6 +19,7 @@ use super::mesh::Mesh;
 use super::results::{GeneratorResult, decide_efficiency};
 use super::scheduling::{create_schedule, list_fleet_events};
 use super::snapshots::{SnapshotEvent, SnapshotRecorder, SnapshotRequest, download_snapshot};
+use super::stall_observers::StallObservers;
 use super::subscriber::{FeedEnd, Feeds, Subscriber};
 use super::workers::{ChangeSender, WorkerThreads};
 use super::{count_cores, create_runtime};
@@ -126,6 +127,7 @@ impl<'a> Stages<'a> {
         let schedule = self.agree_on_schedule(measure_at_unix_s, run_data)?;
         self.feeds.schedule.get_or_init(|| Arc::clone(&schedule));
         self.start_subscribers(&schedule);
+        let _stall_observers = StallObservers::spawn(&self.context)?;
         let cpu_times = folkring_host::host_usage::CpuTimes::read();
         let counters = self.feeds.system.read_client_counters();
         self.run_workload(&schedule, servers, run_data)?;

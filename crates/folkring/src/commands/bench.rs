@@ -39,6 +39,14 @@ pub struct Arguments {
     run: RunOptions,
     #[command(flatten)]
     api: ApiOptions,
+    /// Ask the program that listens on this Unix socket to inject the faults, as benchmarks/multi_host.py does
+    #[arg(
+        long,
+        value_name = "PATH",
+        conflicts_with = "external_faults",
+        help_heading = "Several generators"
+    )]
+    fault_socket: Option<PathBuf>,
     /// Machines of the temporary cluster [default: 3]
     #[arg(long, help_heading = "Temporary cluster")]
     machines: Option<u32>,
@@ -57,6 +65,10 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         !globals.is_cluster_named()
             || !(find_max_scale || machines.or(shards).is_some() || !settings.is_empty()),
         "--find-max-scale, --machines, --shards and --set need a temporary cluster; omit --directory and --endpoint"
+    );
+    anyhow::ensure!(
+        arguments.fault_socket.is_none() || globals.directory.is_some(),
+        "--fault-socket needs --directory"
     );
     if arguments.reference {
         let rates = run_reference(&workload, &arguments.run)?;
@@ -116,7 +128,11 @@ fn run_on_cluster(
         (cluster.get_access()?, Some(ClusterMachines::from_local(cluster)?))
     } else {
         let directory = globals.directory.is_some().then(|| globals.get_cluster_directory());
-        (globals.resolve_access()?, directory.map(ClusterMachines::open).transpose()?)
+        let machines = directory.map(ClusterMachines::open).transpose()?;
+        (
+            globals.resolve_access()?,
+            machines.map(|machines| machines.with_fault_socket(arguments.fault_socket.clone())),
+        )
     };
     let directory = machines.as_ref().map(|machines| machines.directory().clone());
     let map = directory.as_ref().map(|directory| directory.read_map()).transpose()?.unwrap_or_default();

@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Serve clients with TLS on loopback hosts too
     #[arg(long)]
     loopback_tls: bool,
+    /// Let benchmarks/multi_host.py emulate slow disks, slow links and the loss of unsynced writes
+    #[arg(long)]
+    fault_injection: bool,
 }
 
 #[derive(clap::Args)]
@@ -108,7 +111,11 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     };
     let map = plan_cluster(addresses, &options)?;
     check_addresses(&map, &[])?;
-    let mut config = ClusterConfig { loopback_tls: arguments.loopback_tls, ..ClusterConfig::default() };
+    let mut config = ClusterConfig {
+        loopback_tls: arguments.loopback_tls,
+        fault_injection: arguments.fault_injection,
+        ..ClusterConfig::default()
+    };
     config.assign_settings(&arguments.settings)?;
     config.assign_archive(arguments.archive.resolve_location(false)?)?;
     let directory = globals.require_cluster_directory()?;
