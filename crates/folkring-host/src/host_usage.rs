@@ -1,6 +1,7 @@
 //! How busy the machine is, and how much time its hypervisor withholds, from `/proc`.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rustix::process::getppid;
@@ -56,14 +57,37 @@ impl CpuTimes {
 pub fn read_memory_bytes() -> Option<u64> {
     let memory_info = std::fs::read_to_string("/proc/meminfo").ok()?;
     let total_kib: u64 = memory_info.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse().ok()?;
-    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-    let root = std::path::Path::new("/sys/fs/cgroup");
-    let limit_files = std::path::Path::new(group).ancestors().map(|path| root.join(path).join("memory.max"));
-    // The last file is that of a container with version 1 of control groups. Without a limit, version 2 has "max".
-    let limit_files = limit_files.chain([root.join("memory/memory.limit_in_bytes")]);
+    let [groups, mount_table] = ["/proc/self/cgroup", "/proc/self/mountinfo"]
+        .map(|path| std::fs::read_to_string(path).unwrap_or_default());
+    // Without a limit, a file of version 2 has "max".
+    let limit_files = list_memory_limit_files(&groups, &mount_table).into_iter();
     let limits = limit_files.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok());
     limits.chain([total_kib << 10]).min()
+}
+
+/// The limit files of the process's control group and of its visible ancestors, for versions 1 and 2. The arguments have the
+/// formats of `/proc/self/cgroup` and `/proc/self/mountinfo`.
+fn list_memory_limit_files(groups: &str, mount_table: &str) -> Vec<PathBuf> {
+    let list_mount_files = |line: &str| {
+        let (mount, file_system) = line.split_once(" - ")?;
+        let [mount, file_system] = [mount, file_system].map(|fields| Vec::from_iter(fields.split(' ')));
+        let (controller, file_name) = match file_system[..] {
+            ["cgroup2", ..] => ("", "memory.max"),
+            ["cgroup", _, options] if options.split(',').any(|option| option == "memory") => {
+                ("memory", "memory.limit_in_bytes")
+            }
+            _ => return None,
+        };
+        let group = groups.lines().find_map(|line| {
+            let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
+            controllers.split(',').any(|name| name == controller).then_some(group)
+        })?;
+        // A container mounts only its own part of the hierarchy.
+        let group = Path::new(group).strip_prefix(mount.get(3)?).unwrap_or("".as_ref());
+        let mount_point = Path::new(mount.get(4)?);
+        Some(Vec::from_iter(group.ancestors().map(|path| mount_point.join(path).join(file_name))))
+    };
+    mount_table.lines().filter_map(list_mount_files).flatten().collect()
 }
 
 /// Cumulative counts of both directions.
@@ -197,6 +221,22 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn memory_limits_are_those_of_the_own_control_group_and_its_ancestors() {
+        let groups = "5:cpu,cpuacct:/other\n4:memory:/jobs/own\n0::/unit\n";
+        for (mount, expected) in [
+            ("/ /v1 rw shared:9 - cgroup cgroup rw,memory", &["/v1/jobs/own/", "/v1/jobs/", "/v1/"][..]),
+            ("/jobs /v1 rw - cgroup cgroup rw,memory", &["/v1/own/", "/v1/"]),
+            ("/ /v2 rw - cgroup2 cgroup2 rw", &["/v2/unit/", "/v2/"]),
+            ("/ /v1 rw - cgroup cgroup rw,cpu,cpuacct", &[]),
+        ] {
+            let file_name = if mount.contains("cgroup2") { "memory.max" } else { "memory.limit_in_bytes" };
+            let expected =
+                Vec::from_iter(expected.iter().map(|directory| Path::new(directory).join(file_name)));
+            assert_eq!(list_memory_limit_files(groups, &format!("36 27 0:32 {mount}\n")), expected);
+        }
+    }
 
     #[test]
     fn sums_only_the_selected_cores() {

@@ -109,11 +109,17 @@ pub struct NodeAffinity {
 
 impl NodeAffinity {
     pub fn new() -> Self {
+        Self::with_core_limit(std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    /// `max_core_count` reflects the CPU quota of the process's control group, under which other processes share the allowed cores.
+    fn with_core_limit(max_core_count: usize) -> Self {
         // The call fails on a host with more cores than a `CpuSet` holds. No node is pinned there.
         let allowed_cores = sched_getaffinity(None).unwrap_or_default();
         let mut cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed_cores.is_set(core)).collect();
         let first_index = cores.len() / 8;
         cores.rotate_left(first_index);
+        cores.truncate(max_core_count);
         let node_core = Arc::new(AtomicUsize::new(NO_CORE));
         let event_loop = ThreadAffinity { allowed_cores, node_core, applied_core: Some(NO_CORE) };
         Self { event_loop, cores, policy: PinningPolicy::default() }
@@ -178,6 +184,11 @@ mod tests {
     use folkring_protocol::topology::{TopologyOptions, plan_cluster};
 
     use super::*;
+
+    #[test]
+    fn cpu_quota_limits_the_cores_that_count_for_pinning() {
+        assert_eq!(NodeAffinity::with_core_limit(1).cores.len(), 1);
+    }
 
     #[test]
     fn every_node_but_a_replica_has_its_own_core_and_only_on_a_large_host() {
