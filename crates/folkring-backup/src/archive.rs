@@ -120,9 +120,20 @@ async fn read_file_id(location: &str, identity: &Identity) -> Option<FileId> {
     (metadata.modified().ok() == identity.written_at).then_some(file_id)
 }
 
+/// A relative path would stay in the working directory after a mount has covered that.
+fn resolve_location(location: &str) -> Result<String> {
+    if location.contains("://") {
+        return Ok(location.to_owned());
+    }
+    let path =
+        std::path::absolute(location).with_context(|| format!("location {location:?} is not a path"))?;
+    path.into_os_string().into_string().map_err(|path| anyhow::anyhow!("the path {path:?} is not UTF-8"))
+}
+
 impl Archive {
     /// Opens an archive that a backup has written. `location` is a directory or `s3://BUCKET/PREFIX`.
     pub async fn open_existing(location: &str) -> Result<Self> {
+        let location = &resolve_location(location)?;
         let (store, mount_depth) = (open_store(location, false)?, read_mount_depth(location).await?);
         let identity = read_identity(&store, location)
             .await?
@@ -133,6 +144,7 @@ impl Archive {
 
     /// Opens or creates the archive of one cluster. Another cluster's revisions would be mistaken for its own.
     pub async fn open_for_cluster(location: &str, cluster_id: &str) -> Result<Self> {
+        let location = &resolve_location(location)?;
         let store = open_store(location, true)?;
         let identity =
             Identity { format_version: FORMAT_VERSION, cluster_id: cluster_id.to_owned(), written_at: None };
