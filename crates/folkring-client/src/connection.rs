@@ -5,6 +5,7 @@ mod keepalive;
 mod progress;
 mod verifier;
 
+use std::io;
 use std::net::IpAddr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,15 +15,14 @@ use std::time::Duration;
 use folkring_api::MAX_RESPONSE_BYTES;
 use folkring_api::v1::Reason;
 use folkring_api::v1::clearing_house_client::ClearingHouseClient;
-use hyper_util::client::legacy::connect::HttpConnector;
+use folkring_tcp::{connect_to_any, resolve_host};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio_util::io::InspectReader;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
-use tower::ServiceExt;
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint, Uri};
 
 pub use self::credentials::CredentialSource;
 pub(crate) use self::credentials::decode_subject;
@@ -121,19 +121,15 @@ impl Connector {
         url: &str,
         received_byte_count: Arc<AtomicUsize>,
     ) -> Result<Channel> {
-        let mut sockets = HttpConnector::new();
-        sockets.enforce_http(false);
-        sockets.set_nodelay(true);
-        let sockets = sockets.map_response(move |socket: TokioIo<TcpStream>| {
-            // BBR, the default of some systems, spreads the packets of one message over time.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::net::sockopt::set_tcp_congestion(socket.inner(), "reno");
+        let sockets = tower::service_fn(move |uri: Uri| {
             let byte_count = received_byte_count.clone();
-            let (reader, writer) = socket.into_inner().into_split();
-            let reader = InspectReader::new(KeepaliveReader::new(reader), move |bytes| {
-                byte_count.fetch_add(bytes.len(), Relaxed);
-            });
-            TokioIo::new(tokio::io::join(reader, writer))
+            async move {
+                let (reader, writer) = open_socket(&uri).await?.into_split();
+                let reader = InspectReader::new(KeepaliveReader::new(reader), move |bytes| {
+                    byte_count.fetch_add(bytes.len(), Relaxed);
+                });
+                io::Result::Ok(TokioIo::new(tokio::io::join(reader, writer)))
+            }
         });
         Ok(self.create_endpoint(url)?.connect_with_connector_lazy(sockets))
     }
@@ -162,6 +158,23 @@ impl Connector {
     pub fn wrap_channel(&self, channel: Channel) -> Stub {
         ClearingHouseClient::with_interceptor(channel, self.token.clone())
             .max_decoding_message_size(MAX_RESPONSE_BYTES)
+    }
+}
+
+async fn open_socket(uri: &Uri) -> io::Result<TcpStream> {
+    let port = uri.port_u16().unwrap_or(if uri.scheme_str() == Some("https") { 443 } else { 80 });
+    let socket = connect_to_any(&resolve_host(uri.host().unwrap_or_default()).await?, port).await?;
+    socket.set_nodelay(true)?;
+    // BBR, the default of some systems, spreads the packets of one message over time.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::net::sockopt::set_tcp_congestion(&socket, "reno");
+    Ok(socket)
+}
+
+/// Waits for the first lookup of the host in `url`, which can take longer than any timeout. A connection reports its failure.
+pub(crate) async fn wait_for_name_lookup(url: &str) {
+    if let Ok(uri) = url.parse::<Uri>() {
+        let _ = resolve_host(uri.host().unwrap_or_default()).await;
     }
 }
 

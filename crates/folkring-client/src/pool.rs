@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use self::liveness::{Ping, SEARCH_DELAY};
-use crate::connection::{await_response, parse_endpoint};
+use crate::connection::{await_response, parse_endpoint, wait_for_name_lookup};
 use crate::retry::{AttemptFailure, RetryDecision, RetryPolicy, RetryState};
 use crate::{ClientOptions, ClientStatistics, Connector, EndpointSource, Error, Result, Stub};
 
@@ -198,6 +198,7 @@ impl GatewayPool {
         for (rank, gateway) in (1_u32..).zip(gateways) {
             calls.push(Box::pin(async move {
                 tokio::time::sleep(DISCOVERY_HEDGE_DELAY * rank.ilog2()).await;
+                wait_for_name_lookup(&gateway.endpoint).await;
                 let mut stub = self.get_stub(&gateway)?;
                 let response =
                     await_response(DISCOVERY_TIMEOUT, stub.list_gateways(v1::ListGatewaysRequest {})).await;

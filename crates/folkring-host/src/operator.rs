@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -15,6 +16,8 @@ use folkring_protocol::batch::LogGeneration;
 use folkring_protocol::sequencer::LOG_RECOVERY_TIMEOUT;
 use folkring_protocol::status::{ClusterStatus, NodeExit, NodeStatus};
 use folkring_protocol::{Channel, ClusterMap, MachineId, Message, NodeId, Role};
+use futures::FutureExt;
+use futures::future::{join_all, select};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
@@ -214,7 +217,7 @@ impl Operator {
     }
 
     /// Sends `request` to `recipients`, and collects one reply from each that is reachable, until a reply
-    /// satisfies `is_final` or `reply_timeout` passes.
+    /// satisfies `is_final` or `reply_timeout` has passed since their names were resolved.
     fn exchange_messages(
         &self,
         recipients: impl IntoIterator<Item = NodeId>,
@@ -229,6 +232,11 @@ impl Operator {
         let exchange = async {
             let mut transport = Transport::start(identity, self.credentials.clone(), Vec::new());
             pending.iter().for_each(|&recipient| transport.send_message(recipient, Channel::Bulk, request));
+            let addresses =
+                pending.iter().filter_map(|&peer| resolve_node_address(cluster_id, &self.map, None, peer));
+            let lookups =
+                join_all(addresses.map(|address| async move { address.wait_for_name_lookup().await }));
+            let timeout = lookups.then(|_| tokio::time::sleep(self.reply_timeout));
             let completion = poll_fn(|task| {
                 let has_more_input = transport.poll_receive(task, Instant::now(), |event| match event {
                     Event::LinkDown { peer } => drop(pending.remove(&peer)),
@@ -247,15 +255,14 @@ impl Operator {
                 }
                 if pending.is_empty() { Poll::Ready(()) } else { Poll::Pending }
             });
-            let _ = tokio::time::timeout(self.reply_timeout, completion).await;
+            select(pin!(completion), pin!(timeout)).await;
         };
         // The caller may be on a thread of another runtime, where `block_on` panics.
         let run_exchange = || {
-            tokio::runtime::Builder::new_current_thread().enable_all().build().map(|runtime| {
-                runtime.block_on(exchange);
-                // A name lookup cannot be cancelled, and must not extend the timeout.
-                runtime.shutdown_background();
-            })
+            tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()
+                .map(|runtime| runtime.block_on(exchange))
         };
         std::thread::scope(|scope| scope.spawn(run_exchange).join())
             .map_err(|_| anyhow!("the request panicked"))??;

@@ -12,7 +12,6 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use folkring_storage::{ObjectStore, write_verified_object};
 use futures::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
 use object_store::{ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
 
@@ -51,7 +50,7 @@ fn open_store(location: &str, bucket: &OnceLock<Store>, retry: RetryConfig) -> R
     if let Some(store) = bucket.get() {
         return Ok(store.clone());
     }
-    let store = Store::open_bucket(AmazonS3Builder::from_env().with_retry(retry), bucket_and_prefix)?;
+    let store = Store::open_bucket(super::create_bucket_builder().with_retry(retry), bucket_and_prefix)?;
     Ok(bucket.get_or_init(|| store).clone())
 }
 

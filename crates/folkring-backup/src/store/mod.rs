@@ -4,6 +4,7 @@ mod history_archive;
 #[cfg(test)]
 mod minio_tests;
 mod mounts;
+mod resolver;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -22,6 +23,7 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
 use rustix::fs::Mode;
 
 pub use self::history_archive::HistoryArchive;
+use self::resolver::create_bucket_builder;
 
 const MAX_SMALL_OBJECT_BYTES: usize = 1 << 20;
 /// The library's timeout, 30 s by default, includes the transfer. With this one, four snapshot parts and a log
@@ -61,7 +63,7 @@ impl Store {
     /// `location` is a directory or `s3://BUCKET/PREFIX`. A directory sets the process's umask to 077.
     pub fn open(location: &str, should_create: bool) -> Result<Self> {
         match location.strip_prefix("s3://") {
-            Some(bucket_and_prefix) => Self::open_bucket(AmazonS3Builder::from_env(), bucket_and_prefix),
+            Some(bucket_and_prefix) => Self::open_bucket(create_bucket_builder(), bucket_and_prefix),
             None => Self::open_directory(location, should_create),
         }
     }

@@ -67,6 +67,9 @@ pub struct Handshaker {
 impl Handshaker {
     /// Connects to `key.peer`. `address` is `None` if the cluster map lacks that node.
     pub async fn dial_peer(self: Arc<Self>, key: LinkKey, address: Option<Address>) {
+        if let Some(address) = &address {
+            address.wait_for_name_lookup().await;
+        }
         let result = limit_handshake(async {
             let address = address.context("the node is not in the cluster map")?;
             let mut stream = (socket::connect(&address, self.credentials.as_ref()).await)

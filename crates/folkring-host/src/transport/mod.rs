@@ -34,7 +34,9 @@ use self::handshake::{HandshakeEvent, Handshaker};
 use self::impairment::{Impairments, Transmission};
 use self::link::Link;
 use self::shaping::Route;
-pub use self::socket::{Address, Listener, bind_tcp, limit_unsent_bytes, select_congestion_control};
+pub use self::socket::{
+    Address, Listener, bind_tcp, limit_peer_silence, limit_unsent_bytes, select_congestion_control,
+};
 use crate::tls::MachineCredentials;
 
 /// Node ids from this one upward belong to command-line tools, which connect once and do not listen.

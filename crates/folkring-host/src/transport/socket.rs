@@ -11,6 +11,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use folkring_tcp::{ATTEMPT_DELAY, connect_to_any, resolve_host};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustix::io::Errno;
@@ -24,8 +25,6 @@ use crate::tls::MachineCredentials;
 /// A connection fails when sent data stays unacknowledged for this long. Without the limit, TCP's
 /// exponential backoff would keep a link silent for about as long again as a partition has lasted.
 pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The kernel repeats a lost SYN only after 1 s, so further attempts start beside the first at this interval.
-const CONNECT_ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 /// `rustls` reads 4 KiB at a time; this buffer turns those reads into one system call.
 const TLS_READ_BUFFER_BYTES: usize = 64 << 10;
@@ -40,6 +39,15 @@ pub type Stream = Pin<Box<dyn Socket>>;
 pub enum Address {
     Local { socket_name: String },
     Remote { host: String, port: u16, machine_id: u32 },
+}
+
+impl Address {
+    /// Waits for the first lookup of the host's name, which no timeout may include. [`connect`] reports a failure.
+    pub async fn wait_for_name_lookup(&self) {
+        if let Self::Remote { host, .. } = self {
+            let _ = resolve_host(host).await;
+        }
+    }
 }
 
 pub enum Listener {
@@ -108,11 +116,13 @@ pub async fn connect(address: &Address, credentials: Option<&MachineCredentials>
 }
 
 async fn connect_tcp(host: &str, port: u16) -> io::Result<TcpStream> {
-    let addresses: Vec<SocketAddr> = tokio::net::lookup_host((host, port)).await?.collect();
+    let addresses = resolve_host(host).await?;
+    // The kernel repeats a lost SYN only after 1 s, so further attempts start beside the first.
+    let interval = ATTEMPT_DELAY * addresses.len().max(1) as u32;
     let mut attempts = FuturesUnordered::new();
     loop {
-        attempts.push(TcpStream::connect(addresses.as_slice()));
-        if let Ok(Some(result)) = tokio::time::timeout(CONNECT_ATTEMPT_INTERVAL, attempts.next()).await {
+        attempts.push(connect_to_any(&addresses, port));
+        if let Ok(Some(result)) = tokio::time::timeout(interval, attempts.next()).await {
             return result;
         }
     }
@@ -137,6 +147,15 @@ pub fn limit_unsent_bytes(stream: &TcpStream) {
     set_tcp_option(stream, libc::TCP_NOTSENT_LOWAT, 128 << 10);
 }
 
+/// Makes the kernel close `stream` when its peer acknowledges no data for `timeout`, or keeps its receive window closed for that
+/// long. An idle connection gets a probe every `KEEPALIVE_INTERVAL`, and closes once a probe is unanswered and `timeout` has passed.
+pub fn limit_peer_silence(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
+    sockopt::set_tcp_user_timeout(stream, timeout.as_millis() as u32)?;
+    sockopt::set_socket_keepalive(stream, true)?;
+    sockopt::set_tcp_keepidle(stream, KEEPALIVE_INTERVAL)?;
+    Ok(sockopt::set_tcp_keepintvl(stream, KEEPALIVE_INTERVAL)?)
+}
+
 fn set_tcp_option(stream: &TcpStream, option: libc::c_int, value: libc::c_int) {
     let (descriptor, length) =
         (std::os::fd::AsRawFd::as_raw_fd(stream), size_of_val(&value) as libc::socklen_t);
@@ -148,10 +167,7 @@ fn configure_tcp(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
     stream.set_nodelay(true)?;
     select_congestion_control(&stream);
     shorten_retransmission_timeout(&stream);
-    sockopt::set_tcp_user_timeout(&stream, ACKNOWLEDGEMENT_TIMEOUT.as_millis() as u32)?;
-    sockopt::set_socket_keepalive(&stream, true)?;
-    sockopt::set_tcp_keepidle(&stream, KEEPALIVE_INTERVAL)?;
-    sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
+    limit_peer_silence(&stream, ACKNOWLEDGEMENT_TIMEOUT)?;
     Ok(BufReader::with_capacity(TLS_READ_BUFFER_BYTES, stream))
 }
 
