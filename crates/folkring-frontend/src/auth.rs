@@ -91,7 +91,14 @@ impl Authenticator {
             ..
         } = caller.claims;
         if self.clock.read_time() >= expires_at {
-            return Err(create_token_error(format_args!("token_id {token_id} has expired")));
+            if self.clock.is_expiry_certain(expires_at, std::time::Instant::now()) {
+                return Err(create_token_error(format_args!("token_id {token_id} has expired")));
+            }
+            let message = format!(
+                "token_id {token_id} has expired by this gateway's clock, but not by the cluster's time; use another \
+                 gateway, and check the clocks with `folkring cluster status`"
+            );
+            return Err(ApiError::new(Reason::Unavailable, message));
         }
         let map = &self.view.borrow().map;
         if map.is_token_revoked(TokenIdentity {

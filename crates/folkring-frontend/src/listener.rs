@@ -9,8 +9,9 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header;
+use axum::response::Response;
 use folkring_host::transport::shaping::shape_client_socket;
-use folkring_host::transport::{limit_unsent_bytes, select_congestion_control};
+use folkring_host::transport::{limit_peer_silence, limit_unsent_bytes, select_congestion_control};
 use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -40,8 +41,9 @@ const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(60);
 const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds an idle HTTP/1.1 connection together with the headers of its next request.
 const HTTP1_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
-/// Both the interval and the timeout of HTTP/2 pings, which detect a client that lost power.
-const PING_INTERVAL: Duration = Duration::from_secs(60);
+/// The kernel closes the connection of a client that has acknowledged nothing for this long. An HTTP/2 ping would not cover
+/// HTTP/1.1, and on a slow link it waits behind the data.
+const PEER_SILENCE_TIMEOUT: Duration = Duration::from_secs(45);
 /// The time for a client to read what remains in the pipe of a closed connection.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -90,7 +92,8 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
             }
         };
         let Ok(permit) = connection_permits.clone().try_acquire_owned() else { continue };
-        if socket.set_nodelay(true).is_err() {
+        if socket.set_nodelay(true).and_then(|()| limit_peer_silence(&socket, PEER_SILENCE_TIMEOUT)).is_err()
+        {
             continue;
         }
         select_congestion_control(&socket);
@@ -120,6 +123,14 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
     }
 }
 
+/// nginx holds a response until its buffer is full, unless this header tells it not to.
+fn disable_proxy_buffering(mut response: Response) -> Response {
+    if response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
+        response.headers_mut().insert("x-accel-buffering", header::HeaderValue::from_static("no"));
+    }
+    response
+}
+
 fn create_connection_builder() -> auto::Builder<TokioExecutor> {
     let mut builder = auto::Builder::new(TokioExecutor::new());
     builder
@@ -131,8 +142,6 @@ fn create_connection_builder() -> auto::Builder<TokioExecutor> {
         .http2()
         .timer(TokioTimer::new())
         .auto_date_header(false)
-        .keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(PING_INTERVAL)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
         .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
         .max_header_list_size(MAX_HEADER_BYTES)
@@ -190,7 +199,9 @@ impl Server {
                 self.http_router.clone().oneshot(request).right_future()
             };
             let responses = responses.clone();
-            response.map_ok(move |response| responses.track_response(response)).right_future()
+            response
+                .map_ok(move |response| responses.track_response(disable_proxy_buffering(response)))
+                .right_future()
         });
         let mut connection =
             pin!(self.builder.serve_connection(TokioIo::new(JsonErrorSocket::new(socket)), handler));

@@ -3,6 +3,9 @@
 //! A gateway whose clock is slow must not accept expired tokens, so the log time is a lower bound. But after fast clocks
 //! have been corrected, the log time is ahead for a while, and would lock every client out. It stands still during that
 //! period, so it counts only while it advances.
+//!
+//! A gateway whose clock is fast does not know that a token has expired either. It serves no such token, but its error is
+//! transient, so that clients use another gateway.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -13,6 +16,8 @@ use parking_lot::Mutex;
 
 /// Entries that are this far apart have the same time only if the sequencers' clocks are behind it.
 const STANDSTILL_DURATION: Duration = Duration::from_millis(500);
+/// A clock that is further ahead of the cluster's time is considered fast.
+const MAX_CLOCK_LEAD_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub struct TokenClock {
@@ -34,6 +39,14 @@ impl TokenClock {
 
     pub fn read_time(&self) -> UnixMillis {
         get_unix_time_ms().max(self.minimum_time.load(Relaxed))
+    }
+
+    /// Whether the cluster's time agrees that `expires_at` has passed. It is false before the first log entry.
+    pub fn is_expiry_certain(&self, expires_at: UnixMillis, now: Instant) -> bool {
+        self.last_change.lock().is_some_and(|(log_time, changed_at)| {
+            let elapsed_ms = changed_at.map_or(0, |time| (now - time).as_millis() as u64);
+            log_time + elapsed_ms + MAX_CLOCK_LEAD_MS >= expires_at
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod books;
+mod connections;
 mod console;
 mod feed;
 mod gateways;

@@ -1,7 +1,5 @@
 //! A client, a gateway or a backed-up cluster whose clock is wrong. The simulator's scenarios cover the clocks of the other roles.
 
-use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use folkring_deployment::local::{Fault, LocalCluster};
@@ -10,27 +8,16 @@ use serde_json::{Value, json};
 
 use crate::api::{Api, create_post, parse_u64, wait_until};
 use crate::backup::{Archiver, archive_loops, destroy_cluster, run_restore, wait_until_archived};
+use crate::preload::OffsetClock;
 use crate::support::*;
 
 const OFFSET_S: i64 = -25 * 60 * 60;
 
-/// Returns a library for `LD_PRELOAD` that adds `OFFSET_S` to the wall clock.
-fn build_offset_library(output_directory: &Path) -> PathBuf {
-    let library = output_directory.join("clock_offset.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/clock_offset.c");
-    let arguments = ["-shared", "-fPIC", &format!("-DOFFSET_S={OFFSET_S}"), source, "-o"];
-    assert!(Command::new("cc").args(arguments).arg(&library).status().unwrap().success());
-    library
-}
-
 #[test]
 fn gateway_whose_clock_is_a_day_slow_refuses_an_expired_token() {
-    let (cluster, library_directory) = (start_cluster(), tempfile::tempdir().unwrap());
+    let (cluster, clock) = (start_cluster(), OffsetClock::new(OFFSET_S));
     cluster.inject_fault(&[0], Fault::Kill).unwrap();
-    let mut command = build_command("cluster start --directory");
-    command.arg(cluster.directory().path()).env("LD_PRELOAD", build_offset_library(library_directory.path()));
-    let output = command.output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    clock.start_machines(&cluster);
     wait_for_status(cluster.directory(), |status| status.summary.contains("wrong clocks"));
 
     let api = Api::for_gateway(&cluster, 0);
@@ -40,9 +27,31 @@ fn gateway_whose_clock_is_a_day_slow_refuses_an_expired_token() {
 }
 
 #[test]
+fn clients_avoid_a_gateway_whose_fast_clock_has_passed_the_expiry_of_their_token() {
+    let (cluster, clock) = (start_cluster(), OffsetClock::new(0));
+    cluster.inject_fault(&[0], Fault::Kill).unwrap();
+    clock.start_machines(&cluster);
+    let (directory, lifetime) = (cluster.directory(), Duration::from_secs(3_600));
+    let token = directory.create_token(Role::Admin, "admin", None, lifetime).unwrap().token;
+    let token_file = directory.path().join("hour.token");
+    std::fs::write(&token_file, &token).unwrap();
+    Api::for_gateway(&cluster, 1).post_offer(json!({}));
+    clock.set_offset(-OFFSET_S);
+
+    let api = Api::for_gateway(&cluster, 0).with_token(&token);
+    api.get("/v1/identity").expect_error(503, "UNAVAILABLE", "by this gateway's clock");
+    let endpoint = Api::for_gateway(&cluster, 1).endpoint;
+    let export = format!("export {}", directory.path().join("offers.csv").display());
+    for arguments in [&export, "offer cancel-all --member-id 1"].repeat(4) {
+        let mut command = build_command(&format!("{arguments} --endpoint {endpoint} --token-file"));
+        let output = command.arg(&token_file).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[test]
 fn client_whose_clock_is_a_day_slow_takes_the_time_of_its_ids_from_the_gateway() {
-    let (cluster, library_directory) = (start_cluster(), tempfile::tempdir().unwrap());
-    let library = build_offset_library(library_directory.path());
+    let (cluster, clock) = (start_cluster(), OffsetClock::new(OFFSET_S));
     let time_ms = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + OFFSET_S) * 1_000;
     let request_id = format!("{:08x}-{:04x}-7000-8000-000000000000", time_ms >> 16, time_ms as u16);
     let post = create_post(json!({ "request_id": request_id }));
@@ -54,24 +63,20 @@ fn client_whose_clock_is_a_day_slow_takes_the_time_of_its_ids_from_the_gateway()
         [("offer cancel-all --member-id 1", "COMMITTED"), ("propose 4097:1:1 4098:1:1 4099:1:1", "REJECTED")]
     {
         let mut command = build_command(arguments);
-        command.args(["--json", "--directory"]).arg(cluster.directory().path()).env("LD_PRELOAD", &library);
+        command
+            .args(["--json", "--directory"])
+            .arg(cluster.directory().path())
+            .env("LD_PRELOAD", &clock.library);
         let output = command.output().unwrap();
         let result: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
         assert_eq!(result["outcome"], expected, "{result}");
     }
 }
 
-fn start_with_slow_clocks(cluster: &LocalCluster, library_directory: &Path) {
-    let mut command = build_command("cluster start --directory");
-    command.arg(cluster.directory().path()).env("LD_PRELOAD", build_offset_library(library_directory));
-    let output = command.output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-}
-
 /// Returns when the log time has been set back.
-fn restart_with_slow_clocks(cluster: &LocalCluster, library_directory: &Path) {
+fn restart_with_slow_clocks(cluster: &LocalCluster, clock: &OffsetClock) {
     cluster.stop().unwrap();
-    start_with_slow_clocks(cluster, library_directory);
+    clock.start_machines(cluster);
     // An `expires_at` between the clocks and the log time makes the leader set the log time back at once.
     let expiry_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + OFFSET_S / 2;
     let terms = json!({ "expires_at": folkring_csv::format_time(expiry_s as u64 * 1_000) });
@@ -91,7 +96,8 @@ fn restore_keeps_the_fills_that_committed_while_the_clocks_were_behind() {
     let location = format!("{}/archive", temporary.path().display());
     Api::for_gateway(&cluster, 0).post_offer(json!({}));
     run_command(cluster.directory(), &format!("backup {location}")).unwrap();
-    restart_with_slow_clocks(&cluster, temporary.path());
+    let clock = OffsetClock::new(OFFSET_S);
+    restart_with_slow_clocks(&cluster, &clock);
     cluster.stop().unwrap();
     run_command(cluster.directory(), "cluster start").unwrap();
     std::thread::sleep(Duration::from_secs(13));
@@ -138,7 +144,8 @@ fn restore_with_earlier_clocks_lists_every_fill_but_those_that_had_expired() {
 
     destroy_cluster(&cluster);
     run_command(cluster.directory(), &format!("restore {location} --shards 2")).unwrap();
-    start_with_slow_clocks(&cluster, temporary.path());
+    let clock = OffsetClock::new(OFFSET_S);
+    clock.start_machines(&cluster);
     let new_revision = clear_loop().0;
     assert_eq!(list_fill_revisions("/v1/fills"), [[restored_revision; 3], [new_revision; 3]].concat());
     assert!(!list_fill_revisions(&member_path).contains(&expired_revision));
@@ -148,7 +155,8 @@ fn restore_with_earlier_clocks_lists_every_fill_but_those_that_had_expired() {
 fn restore_refuses_a_time_that_recurs_after_a_rewind_before_the_first_snapshot() {
     let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
     Api::for_gateway(&cluster, 0).post_offer(json!({}));
-    restart_with_slow_clocks(&cluster, temporary.path());
+    let clock = OffsetClock::new(OFFSET_S);
+    restart_with_slow_clocks(&cluster, &clock);
 
     let location = format!("{}/archive", temporary.path().display());
     let receipt = &archive_loops(&cluster, &location)[1];

@@ -19,6 +19,8 @@ mod hosts;
 mod import;
 mod layout;
 mod lifecycle;
+mod name_lookups;
+mod preload;
 mod restore;
 mod revoked_feed;
 mod role_driver;
