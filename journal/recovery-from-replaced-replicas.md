@@ -6,7 +6,9 @@ lost their disks. The operator started those and the two old storage machines. `
 **Cause.** The survey took two intact replicas of the newest known map as a majority. But the controller replaces two replicas while only the third runs, so the two old ones never learn the next map,
 and intersect no later majority.
 
-**Fix.** The command asks the machines for their maps, and continues only in one of these cases. Otherwise it names the machines to start.
+## First fix: quorum rules
+
+The command asked the machines for their maps, and continued only in one of these cases.
 
 | Case | Why no data is elsewhere |
 |---|---|
@@ -14,14 +16,36 @@ and intersect no later majority.
 | More than half of the machines answer, without those whose sequencer and replicas have all lost their data | A silent node is replaced only while half of the machines run. |
 | All absent machines are in one zone | This is no proof, but a zone can be lost for good. A newer map stays hidden only if every machine of the other zones missed it or lost its disk. |
 
-**Rejected.** Requiring all three replicas would refuse whenever a storage machine is gone, and a replica that answers with an empty directory proves nothing. A majority that includes the emptied
-sequencers' machines would still lose the writes of a cluster of nine. Never replacing two replicas would leave the shard unavailable.
+It still dropped acknowledged writes if every running machine had missed the replacement or lost its directory. Those machines are in the same state as if no replacement had happened
+and the absent ones were lost for good. Drains and slot moves need no majority of the machines either. No rule over the running machines can separate these cases, but the operator knows which disks are gone.
 
-**Limit.** If every running machine has missed the replacement or lost its directory, and enough of them run, the command still continues from the old replicas. Those machines are then in the same state
-as if no replacement had happened and the absent ones were lost for good, and the command must continue in that case. A node also cannot tell that a machine without data was emptied. Drains and slot moves need no
-majority of the machines either, so machines that were all down during one can form a majority that does not know of it.
-The test is `known_issue_replaced_replicas_are_accepted_if_every_other_running_machine_has_lost_its_map`.
+## Decision: every machine answers or is declared lost
 
-**Cost.** The sequencers and two replicas of each shard no longer suffice in a large cluster. The inspection has one more request and reply, and no stored format changes.
+A machine starts a node only after it has saved a map that lists it. So if every machine of the newest known map answers, no node with data is outside that map. The three cases above are deleted.
 
-**Test.** `recovery_from_two_replaced_replicas_is_refused_until_the_other_machines_run`. Three scenarios beside it cover the cases above.
+- **Every node is asked,** not one per machine, because a machine's nodes can have different maps. The survey ends when all have answered, or `health_timeout_ms` after the last answer.
+- **The operator's map counts.** `add-machines` writes it, so it lists machines that no running node may know.
+- **Without `--confirm`** the attempt runs up to the finished snapshot, so it makes the same refusals but for full disks, and shows the last revision and time. It also shows the end of the shard that
+  is furthest behind, because the maximum hides one outdated shard.
+- **A lost machine's nodes with data get new ids** in the generation's first map. A directory is named after its node, and the handshake checks the id, so no further state is needed.
+  A node also answers a map of an earlier generation with its own. That stops a leader which returning machines elect among themselves, with its first message to a surviving node.
+
+| Alternative | Why not |
+|---|---|
+| Keep "every replica is intact" as an exception | It is a proof only if no disk is an old copy, and it missed maps that only other machines had; see below. The operator could also not predict when the option is needed. |
+| Remove a lost machine from the map | A cluster of three cannot remove one, and a local cluster has no certificates with which to refuse it. |
+| Store the lost machines in the map, and let the supervisor erase them | That needs a new stored format, and the old nodes would run under valid ids until the supervisor has the map. |
+| Require every node instead of every machine | One replica that keeps exiting would force the operator to give up all data of its machine. The majority rule for a shard's replicas is a proof once the map is the newest. |
+
+**Cost.** With three machines, one that is only down must now be declared lost, and copies its data again when it returns. In a large cluster every dead gateway machine must be named.
+The command takes `health_timeout_ms` longer if any node is absent: 2.1 s on four local machines.
+
+**Limits.** A machine that neither the operator's directory nor any running machine knows cannot be asked. A majority of the sequencers must still run, so their lost hosts need replacements under the same names.
+
+## A slot move that had no effect
+
+A slot move was reported to have vanished in a recovery just after its acknowledgement. I did not have that run. A replica stores each map before it reports it, so a move that a shard had synced survives.
+But while no shard has a majority, the command is acknowledged without the shards, and the survey asked no other machine if all replicas were intact. The map was then only on the gateways and proxies.
+`slot_move_that_no_replica_has_seen_is_kept` is that case. A surviving log now also continues only if it contains the newest map.
+
+**Tests.** The scenarios in `recovery/lost_logs/replaced_replicas.rs`, and on real processes `absent_machine_stops_the_command_until_it_is_declared_lost_and_then_returns_empty`.

@@ -8,13 +8,12 @@ their data beside the old directories until the disk was full. The cluster staye
 **Fix.** When a replica or a sequencer joins on a machine, the supervisor deletes those directories before it starts the process. No acknowledged write depends on a node
 that the controller [has replaced](replaced-last-holder.md), and a recovery reads only the nodes of its map.
 
-**Rejected.** Deletion at the moment of removal is simpler. But a recovery of the log can undo the last maps, or drop nodes that the controller never replaced. The hour therefore still applies
-while the machine receives no node, and whenever the log generation has changed since the supervisor last saw the node in its map.
+**A first version** kept the directories whenever the log generation had changed since the supervisor last saw the node, because a recovery could undo the last maps. The supervisor knew that only in memory,
+so after a restart in a recovered cluster the disk could still fill. A recovery now [asks every machine for its map](recovery-from-replaced-replicas.md), and drops only the nodes of machines that were declared lost.
+That condition is therefore deleted. A lost machine's new nodes do not join, so a replica or a sequencer without a directory also triggers the deletion.
 
-**Cost.** An operator no longer has that hour to inspect the old files.
+**Rejected.** Deletion at the moment of removal is simpler, but the hour costs nothing while no node needs the space, and lets an operator inspect the files.
 
-**Limits.** The supervisor knows that generation only in memory, and assumes 0 after its own restart. In a cluster that has recovered its log, a restart between the removal and the next join
-thus leaves the directories for an hour. A disk without space for the map itself was not tested; its supervisor cannot learn of the removal.
+**Limit.** A disk without space for the map itself was not tested; its supervisor cannot learn of the removal.
 
-**Tests.** `machine_deletes_its_replaced_replicas_before_it_copies_new_ones` and `space_is_not_reclaimed_from_a_node_that_a_log_recovery_may_have_dropped`.
-`known_issue_restarted_machine_keeps_its_replaced_replicas_after_a_log_recovery` is expected to fail.
+**Tests.** `machine_deletes_its_replaced_replicas_before_it_copies_new_ones` and `restarted_machine_deletes_its_replaced_replicas_after_a_log_recovery`.

@@ -8,7 +8,7 @@ use folkring_wire::batch::LogGeneration;
 use folkring_wire::sequencer::membership::{Membership, RaftId};
 use folkring_wire::sequencer::message::{Body, Sender};
 use folkring_wire::sequencer::snapshot::Snapshot;
-use folkring_wire::{Message, NodeId, Role};
+use folkring_wire::{ClusterMap, Message, Role};
 use raft::eraftpb::MessageType;
 
 use crate::Consensus;
@@ -35,13 +35,6 @@ impl Consensus {
             && self.membership.compute_majority_value(|voter| self.is_surviving(voter).into()) == 1
     }
 
-    /// The running sequencers that have a voter's log.
-    pub fn list_log_holders(&self) -> Vec<NodeId> {
-        let peers = self.list_live_peers().map(|peer| (peer.sender.raft_id, peer.sender.log_end));
-        let sequencers = peers.chain([(self.raft_id(), self.get_log_end())]);
-        sequencers.filter_map(|(raft_id, log_end)| log_end.map(|_| raft_id.node_id())).collect()
-    }
-
     /// Whether the node of every voter runs, with or without its log.
     pub fn are_all_voters_running(&self) -> bool {
         let running = self.list_live_sequencers();
@@ -55,9 +48,8 @@ impl Consensus {
         LogGeneration::from_term(terms.fold(self.term(), u64::max))
     }
 
-    /// The voters of a new generation: an odd number of the map's sequencers, with their current Raft ids.
-    pub fn plan_new_membership(&self, context: &Context) -> Result<Membership, String> {
-        let map = context.map();
+    /// The voters of a new generation: an odd number of the sequencers of `map`, with their current Raft ids.
+    pub fn plan_new_membership(&self, context: &Context, map: &ClusterMap) -> Result<Membership, String> {
         let running: BTreeMap<_, _> =
             self.list_live_sequencers().iter().map(|live| (live.raft_id.node_id(), live.raft_id)).collect();
         let mut node_ids: Vec<_> = map.list_nodes(Role::Sequencer).collect();

@@ -41,8 +41,6 @@ pub fn execute_command(map: &mut ClusterMap, command: AdminCommand, now: UnixMil
         AdminCommand::MoveSlots { first_slot, last_slot, shard_id } => {
             move_slots(&mut next, first_slot, last_slot, shard_id)?
         }
-        // A group that has a leader needs no disk accepted.
-        AdminCommand::AcceptSurvivingDisks => {}
     }
     *map = next;
     Ok(())

@@ -49,13 +49,6 @@ impl Service {
                 request.command_json
             ))
         })?;
-        // That command has an effect only while there is no leader to confirm the caller.
-        if command == AdminCommand::AcceptSurvivingDisks {
-            return Err(ApiError::invalid_argument(
-                "command_json accept_surviving_disks needs a machine certificate instead of a token; run `folkring \
-                 cluster accept-surviving-disks` with the cluster's directory",
-            ));
-        }
         self.confirm_caller(caller).await?;
         self.execute_command(command).await
     }

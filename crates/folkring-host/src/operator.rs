@@ -3,6 +3,8 @@
 //! They use the node transport rather than a gateway, because they must work while the cluster has no
 //! leader or no gateway. The functions block, and each uses new connections.
 
+mod disk_acceptance;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::pin::pin;
@@ -10,10 +12,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
-use folkring_protocol::admin::AdminCommand;
-use folkring_protocol::batch::LogGeneration;
-use folkring_protocol::sequencer::LOG_RECOVERY_TIMEOUT;
+use anyhow::{Context, Result, anyhow};
 use folkring_protocol::status::{ClusterStatus, NodeExit, NodeStatus};
 use folkring_protocol::{Channel, ClusterMap, MachineId, Message, NodeId, Role};
 use futures::FutureExt;
@@ -173,36 +172,6 @@ impl Operator {
             _ => None,
         });
         Ok(reports.collect())
-    }
-
-    /// Sends [`AdminCommand::AcceptSurvivingDisks`] to every sequencer. Returns the one that executed it, and the
-    /// generation in which the log continues.
-    pub fn accept_surviving_disks(mut self) -> Result<(NodeId, LogGeneration)> {
-        self.refresh_map()?;
-        let views = self.fetch_sequencer_views()?;
-        if let Some(leader) = find_leader(&views) {
-            bail!("sequencer {leader} is the leader, so no disk has to be accepted");
-        }
-        self.reply_timeout = LOG_RECOVERY_TIMEOUT + LONG_REPLY_TIMEOUT;
-        let request =
-            Envelope::Protocol(Message::Admin { tag: 0, command: AdminCommand::AcceptSurvivingDisks });
-        let is_success = |_, reply: &Envelope| {
-            matches!(reply, Envelope::Protocol(Message::AdminReply { result: Ok(_), .. }))
-        };
-        let mut reasons = Vec::new();
-        for (sender, reply) in self.exchange_messages(views.into_keys(), &request, is_success)? {
-            let Envelope::Protocol(Message::AdminReply { result, .. }) = reply else { continue };
-            match result {
-                Ok(map_version) => return Ok((sender, LogGeneration::from_map_version(map_version))),
-                Err(reason) => reasons.push(format!("sequencer {sender} has changed nothing: {reason}")),
-            }
-        }
-        if reasons.is_empty() {
-            bail!(
-                "no sequencer gave a result; run `folkring cluster status`, and repeat the command if none leads"
-            );
-        }
-        Err(anyhow!(reasons.join("\n")))
     }
 
     /// Restarts the machine of `node_id`.

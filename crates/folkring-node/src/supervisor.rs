@@ -19,7 +19,6 @@ use folkring_host::files::{
 use folkring_host::machine::{Machine, ProcessState, ProcessTable, RELOAD_SIGNAL, RESTART_SIGNAL};
 use folkring_host::process_usage::raise_descriptor_limit;
 use folkring_host::transport::frame::WIRE_VERSION;
-use folkring_protocol::batch::LogGeneration;
 use folkring_protocol::{ClusterMap, NodeId, Role};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use tokio::io::AsyncReadExt;
@@ -43,7 +42,7 @@ const STABLE_RUN_DURATION: Duration = Duration::from_secs(5);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often the map is reread without a signal.
 const MAP_POLL_INTERVAL: Duration = Duration::from_secs(5);
-/// How long the data of a node outlives the node's removal from the map, unless [`should_reclaim_space`] applies.
+/// How long the data of a node outlives the node's removal from the map, unless another node needs the space.
 const REMOVED_NODE_RETENTION: Duration = Duration::from_secs(60 * 60);
 const MAX_ERROR_BYTES: u64 = 16 << 10;
 
@@ -111,7 +110,6 @@ async fn supervise_machine(machine: &Machine, is_local: bool) -> Result<Shutdown
         machine,
         nodes: BTreeMap::new(),
         removed_at: BTreeMap::new(),
-        last_generations: BTreeMap::new(),
         state_sender,
         exit_reporter,
     };
@@ -150,8 +148,6 @@ struct Supervisor<'a> {
     nodes: BTreeMap<NodeId, SupervisedNode>,
     /// When each node directory was first seen without its node in the map.
     removed_at: BTreeMap<NodeId, Instant>,
-    /// The log generation of the last map in which this process saw each of the machine's nodes.
-    last_generations: BTreeMap<NodeId, LogGeneration>,
     state_sender: StateSender,
     exit_reporter: ExitReporter,
 }
@@ -167,7 +163,6 @@ impl Supervisor<'_> {
         let map = self.machine.read_map()?.map;
         self.stop_nodes(|node_id| !map.nodes.contains_key(&node_id)).await;
         for (node_id, role) in self.machine.list_nodes(&map) {
-            self.last_generations.insert(node_id, LogGeneration::from_map_version(map.version));
             if let Entry::Vacant(entry) = self.nodes.entry(node_id) {
                 let command = build_node_command(self.machine, node_id, role)?;
                 let cancellation = CancellationToken::new();
@@ -189,6 +184,17 @@ impl Supervisor<'_> {
         }
     }
 
+    /// Whether a replica or a sequencer of this machine is about to copy its data from its peers.
+    fn has_copying_node(&self, map: &ClusterMap) -> bool {
+        self.machine.list_nodes(map).any(|(node_id, role)| {
+            matches!(role, Role::Shard(_) | Role::Sequencer)
+                && (map.joining_nodes.contains_key(&node_id)
+                    || !self.machine.node_directory(node_id).exists())
+        })
+    }
+
+    /// Nothing reads that data again. The controller removes a node only when no acknowledged write depends on it, and a log
+    /// recovery only if the operator has declared its machine lost.
     fn delete_removed_data(&mut self, map: &ClusterMap) -> Result<()> {
         // Node ids are never reused, and an outdated map lacks only ids from its `next_node_id` upward.
         let is_removed = |node_id| node_id < map.next_node_id && !map.nodes.contains_key(&node_id);
@@ -196,9 +202,8 @@ impl Supervisor<'_> {
         let indexes =
             entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix("node-")?.parse().ok());
         for node_id in indexes.map(NodeId).filter(|&node_id| is_removed(node_id)) {
-            let last_generation = self.last_generations.get(&node_id).copied().unwrap_or_default();
             if self.removed_at.entry(node_id).or_insert_with(Instant::now).elapsed() > REMOVED_NODE_RETENTION
-                || should_reclaim_space(map, self.nodes.keys().copied(), last_generation)
+                || self.has_copying_node(map)
             {
                 remove_directory(&self.machine.node_directory(node_id))?;
                 self.removed_at.remove(&node_id);
@@ -220,21 +225,6 @@ impl Supervisor<'_> {
             tracing::warn!(error = format!("{error:#}"), "cannot record the node processes");
         }
     }
-}
-
-/// Whether a removed node's data must be deleted now, because one of `local_nodes` is about to copy data to the same disk.
-///
-/// The controller removes a node only when no acknowledged write depends on it. A log recovery can drop one without that
-/// check, so `map` must still have the `last_generation` in which the node existed.
-fn should_reclaim_space(
-    map: &ClusterMap,
-    local_nodes: impl Iterator<Item = NodeId>,
-    last_generation: LogGeneration,
-) -> bool {
-    last_generation == LogGeneration::from_map_version(map.version)
-        && local_nodes
-            .filter(|node_id| map.joining_nodes.contains_key(node_id))
-            .any(|node_id| matches!(map.nodes[&node_id].role, Role::Shard(_) | Role::Sequencer))
 }
 
 fn build_node_command(machine: &Machine, node_id: NodeId, role: Role) -> Result<Command> {
@@ -289,33 +279,4 @@ async fn wait_for_exit(child: &mut Child) -> Result<String> {
     let status = child.wait().await?;
     let output = String::from_utf8_lossy(&output);
     Ok(if output.is_empty() { status.to_string() } else { format!("{status}: {}", output.trim()) })
-}
-
-#[cfg(test)]
-mod tests {
-    use folkring_protocol::MachineId;
-    use folkring_protocol::map::NodeSpec;
-
-    use super::*;
-
-    #[test]
-    fn space_is_not_reclaimed_from_a_node_that_a_log_recovery_may_have_dropped() {
-        let (node_id, generation) = (NodeId(1), LogGeneration(1));
-        let spec = NodeSpec {
-            machine_id: MachineId(0),
-            role: Role::Sequencer,
-            port_index: 0,
-            log_sources: Vec::new(),
-            request_targets: Vec::new(),
-            validation_relay: None,
-        };
-        let map = ClusterMap {
-            version: generation.first_map_version(),
-            nodes: [(node_id, spec)].into(),
-            joining_nodes: [(node_id, None)].into(),
-            ..ClusterMap::default()
-        };
-        assert!(should_reclaim_space(&map, [node_id].into_iter(), generation));
-        assert!(!should_reclaim_space(&map, [node_id].into_iter(), LogGeneration::default()));
-    }
 }

@@ -12,6 +12,7 @@ use folkring_sequencer::Sequencer;
 use folkring_shard::Shard;
 use folkring_storage::StorageError;
 use folkring_stream::relay::Relay;
+use folkring_wire::batch::LogGeneration;
 use folkring_wire::recovery::{RecoveryReply, RecoveryRequest};
 use folkring_wire::status::{MachineReport, NodeHealth, NodeStatus, OWN_DELAY_GAUGE};
 use folkring_wire::{Instant, Message, NodeId, Role};
@@ -109,7 +110,14 @@ impl Node {
                 let reply = RecoveryReply::Map { newer_map };
                 return self.context.send_message(from, Message::RecoveryReply { attempt_id, reply });
             }
-            Message::Map(map) => return self.context.update_map(map),
+            Message::Map(map) => {
+                // The sender may lead machines that a log recovery has declared lost. This map ends its process.
+                let own_map = self.context.map().clone();
+                if map.version < LogGeneration::from_map_version(own_map.version).first_map_version() {
+                    self.context.send_message(from, Message::Map(own_map));
+                }
+                return self.context.update_map(map);
+            }
             Message::Health { map_version, .. } if *map_version < self.context.map().version => {
                 self.context.send_message(from, Message::Map(self.context.map().clone()));
             }

@@ -1,8 +1,10 @@
 //! Executes `accept-surviving-disks`: lets the running sequencers continue without losing an acknowledged write.
 //!
 //! A write is acknowledged only after a majority of each touched shard has synced it, so the shards have what the
-//! surviving sequencers may lack. The sequencer with the longest log pauses the replicas and takes a `survey` of
-//! their positions. If a majority of the voters still have logs, every voter and replica runs, and no replica is beyond
+//! surviving sequencers may lack. The sequencer with the longest log asks every machine but the `lost_machines` for its
+//! map, pauses the replicas of the newest one and takes a `survey` of their positions.
+//!
+//! If a majority of the voters still have logs, every voter and replica runs, and no replica is beyond
 //! the longest log, that log simply continues. Otherwise the sequencer reads the replicas' last slices, and `merge` turns
 //! them into the snapshot with which a new [`LogGeneration`] starts. Nothing changes before that snapshot is complete, and
 //! the replicas have stored their parts of it through a `reservation`.
@@ -10,7 +12,7 @@
 //! The replicas are used only through [`RecoveryRequest`]. See `journal/log-recovery.md`.
 
 mod coverage;
-mod map_quorum;
+mod lost_machines;
 mod merge;
 mod outdated_shards;
 mod pending_requests;
@@ -19,18 +21,21 @@ mod reservation;
 mod suffixes;
 mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use folkring_consensus::Consensus;
 use folkring_role::{Context, Pacer};
-use folkring_wire::admin::{AdminResult, LOG_RECOVERY_TIMEOUT};
+use folkring_wire::admin::LOG_RECOVERY_TIMEOUT;
 use folkring_wire::batch::LogGeneration;
-use folkring_wire::recovery::{LogExcerpt, RecoveryReply, RecoveryRequest, ReplicaSummary};
+use folkring_wire::recovery::{
+    Acceptance, AcceptanceRequest, AcceptanceResult, LogEnd, LogExcerpt, RecoveryReply, RecoveryRequest,
+    ReplicaSummary,
+};
 use folkring_wire::{ClusterMap, Instant, MachineId, Message, NodeId, Role, ShardId};
 
-use self::map_quorum::{are_all_replicas_intact, check_map_quorum};
+use self::lost_machines::check_absent_machines;
 use self::pending_requests::PendingRequests;
 use self::reading::Reading;
 use self::reservation::Reservation;
@@ -39,8 +44,9 @@ use self::survey::{ReplicaStates, Survey};
 /// One attempt. Pass it the replies, and call [`Self::poll`] until that returns true.
 pub struct LogRecovery {
     attempt_id: u64,
-    /// The sender and the tag of the newest command.
-    pub caller: (NodeId, u64),
+    /// The sender of the newest request.
+    caller: NodeId,
+    request: AcceptanceRequest,
     progressed_at: Instant,
     /// Adds one `shard_tick` per round of requests, so that a long merge makes no replica look silent.
     request_duration: Duration,
@@ -50,8 +56,10 @@ pub struct LogRecovery {
     /// The most sequencers that were heard at one time.
     sequencer_count: usize,
     states: ReplicaStates,
-    /// The machines from which this sequencer has any map that is newer than its own.
-    responders: BTreeSet<MachineId>,
+    /// The nodes that have no newer map than this sequencer.
+    responders: BTreeMap<NodeId, MachineId>,
+    /// The `request_duration` at the last addition to `responders`.
+    response_time: Duration,
     /// Each replica's last summary, and the `request_duration` at its arrival.
     summaries: BTreeMap<NodeId, (ReplicaSummary, Duration)>,
     pending_requests: PendingRequests,
@@ -68,21 +76,44 @@ fn list_replicas(context: &Context) -> Vec<(NodeId, ShardId)> {
 }
 
 impl LogRecovery {
-    pub fn new(context: &Context) -> Self {
+    pub fn new(context: &Context, caller: NodeId, request: AcceptanceRequest) -> Self {
         Self {
             attempt_id: context.incarnation.wrapping_add(context.now.0),
-            caller: Default::default(),
+            caller,
+            request,
             progressed_at: context.now,
             request_duration: Duration::ZERO,
             followed_generation: LogGeneration::default(),
             request_pacer: Pacer::default(),
             sequencer_count: 0,
             states: ReplicaStates::new(),
-            responders: context.get_own_spec().map(|spec| spec.machine_id).into_iter().collect(),
+            responders: context
+                .get_own_spec()
+                .map(|spec| (context.node_id, spec.machine_id))
+                .into_iter()
+                .collect(),
+            response_time: Duration::ZERO,
             summaries: BTreeMap::new(),
             pending_requests: PendingRequests::default(),
             reading: None,
             reservation: None,
+        }
+    }
+
+    /// The sender of an equal request receives the result of this attempt.
+    pub fn handle_repeated_request(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        request: &AcceptanceRequest,
+    ) {
+        if request.lost_machines == self.request.lost_machines
+            && request.is_confirmed == self.request.is_confirmed
+        {
+            self.caller = from;
+        } else {
+            let reason = "an earlier command with other options is still running; repeat this one";
+            context.send_message(from, Message::DisksAccepted(Err(reason.to_owned())));
         }
     }
 
@@ -113,13 +144,11 @@ impl LogRecovery {
                 let generation = LogGeneration::from_index(state.position.index);
                 if state.has_data && generation > self.followed_generation && self.reading.is_none() {
                     // The survey starts again, after the other replicas have entered that generation too.
-                    let (attempt_id, caller) = (self.attempt_id.wrapping_add(1), self.caller);
                     *self = Self {
-                        attempt_id,
-                        caller,
+                        attempt_id: self.attempt_id.wrapping_add(1),
                         followed_generation: generation,
                         sequencer_count: self.sequencer_count,
-                        ..Self::new(context)
+                        ..Self::new(context, self.caller, self.request.clone())
                     };
                     return;
                 }
@@ -146,7 +175,11 @@ impl LogRecovery {
     }
 
     fn record_map(&mut self, context: &mut Context, from: NodeId, newer_map: Option<Arc<ClusterMap>>) {
-        self.responders.extend(context.map().nodes.get(&from).map(|spec| spec.machine_id));
+        if let Some(spec) = context.map().nodes.get(&from)
+            && self.responders.insert(from, spec.machine_id).is_none()
+        {
+            self.response_time = self.request_duration;
+        }
         newer_map.iter().for_each(|map| context.update_map(map));
     }
 
@@ -167,12 +200,12 @@ impl LogRecovery {
         true
     }
 
-    /// Returns the map version with which the log continues, or `None` while replies are missing.
+    /// Returns `None` while replies are missing.
     fn advance_attempt(
         &mut self,
         context: &mut Context,
         consensus: &mut Consensus,
-    ) -> Result<Option<u64>, String> {
+    ) -> Result<Option<Acceptance>, String> {
         if let Some(leader) = consensus.get_leader() {
             return Err(format!("sequencer {leader} is the leader, so no disk has to be accepted"));
         }
@@ -191,7 +224,7 @@ impl LogRecovery {
             return Ok(None);
         }
         if self.summaries.is_empty() && !consensus.has_surviving_majority() {
-            consensus.plan_new_membership(context)?;
+            consensus.plan_new_membership(context, context.map())?;
         }
         if self.reading.is_some() {
             return self.finish_reading(context, consensus);
@@ -201,24 +234,36 @@ impl LogRecovery {
         let reply_times = (self.summaries.iter())
             .filter(|(replica, _)| !self.states.contains_key(replica))
             .map(|(_, &(_, reply_time))| reply_time);
-        let deadline = reply_times.max().unwrap_or_default() + context.settings.health_timeout();
-        let map_quorum =
-            check_map_quorum(context.map(), &self.states, &self.responders, &consensus.list_log_holders());
-        if (!is_complete || map_quorum.is_err()) && self.request_duration <= deadline {
+        let deadline =
+            reply_times.fold(self.response_time, Duration::max) + context.settings.health_timeout();
+        // The nodes of one machine can have different maps, so one answer per machine suffices only at the deadline.
+        let have_all_answered =
+            context.map().nodes.keys().all(|node_id| self.responders.contains_key(node_id));
+        if !(is_complete && have_all_answered) && self.request_duration <= deadline {
             return Ok(None);
         }
+        let lost_machines = &self.request.lost_machines;
+        check_absent_machines(context.map(), &self.responders, lost_machines)?;
         // A surviving disk may be old. An absent node can then have committed entries whose indexes this log would use again.
-        let is_any_node_absent = !is_complete || !consensus.are_all_voters_running();
-        let mut survey = Survey::new(context.map(), &self.states, consensus.log(), is_any_node_absent)?;
-        map_quorum?;
+        let is_any_node_absent =
+            !is_complete || !consensus.are_all_voters_running() || !lost_machines.is_empty();
+        let mut survey =
+            Survey::new(context.map(), &self.states, lost_machines, consensus.log(), is_any_node_absent)?;
         if survey.is_within_log(consensus.log())? && consensus.has_surviving_majority() && !is_any_node_absent
         {
-            consensus.accept_surviving_disks(context);
-            return Ok(Some(context.map().version.max(consensus.applied().map.version)));
+            let generation = LogGeneration::from_index(consensus.applied().index());
+            let mut acceptance = survey.describe_acceptance(consensus.log(), generation);
+            if let Some(last) = consensus.log().list_uncommitted_batches().last() {
+                acceptance.end = LogEnd { revision: last.position.revision, log_time: last.log_time };
+            }
+            if self.request.is_confirmed {
+                consensus.accept_surviving_disks(context);
+            }
+            return Ok(Some(acceptance));
         }
         survey.add_outdated_shards(&self.states)?;
         let last_generation = survey.find_last_generation().max(consensus.find_last_generation());
-        let reading = Reading::new(survey, LogGeneration(last_generation.0 + 1))?;
+        let reading = Reading::new(survey, LogGeneration(last_generation.0 + 1), lost_machines)?;
         consensus.log().start_excerpt(context, self.attempt_id, reading.filter.clone());
         self.reading = Some(reading);
         Ok(None)
@@ -228,9 +273,12 @@ impl LogRecovery {
         &mut self,
         context: &mut Context,
         consensus: &mut Consensus,
-    ) -> Result<Option<u64>, String> {
-        let Reading { survey, generation, filter, excerpts, .. } =
+    ) -> Result<Option<Acceptance>, String> {
+        let reading @ Reading { survey, generation, first_map, excerpts, .. } =
             self.reading.as_ref().expect("the caller has checked reading");
+        if context.map().version != survey.map.version {
+            return Err("a node with a newer cluster map has started; repeat the command".to_owned());
+        }
         for (replica, state) in &survey.states {
             let (newest, reply_time) = self.summaries[replica];
             if newest.reserved_generation >= *generation && newest.reserving_attempt_id != self.attempt_id {
@@ -250,16 +298,19 @@ impl LogRecovery {
             if !reservation.is_complete() {
                 return Ok(None);
             }
-            if *snapshot.state.membership != consensus.plan_new_membership(context)? {
+            if *snapshot.state.membership != consensus.plan_new_membership(context, first_map)? {
                 return Err("a sequencer has started or stopped; repeat the command".to_owned());
             }
+            let acceptance = survey.describe_acceptance(consensus.log(), *generation);
             consensus.start_generation(context, snapshot);
-            return Ok(Some(snapshot.state.map.version));
+            return Ok(Some(acceptance));
         }
         if survey.states.keys().chain([&context.node_id]).all(|source| excerpts.contains_key(source)) {
-            let membership = consensus.plan_new_membership(context)?;
-            let snapshot =
-                merge::build_snapshot(survey, filter, excerpts, consensus.log(), *generation, membership)?;
+            let membership = consensus.plan_new_membership(context, first_map)?;
+            let snapshot = merge::build_snapshot(reading, consensus.log(), membership)?;
+            if !self.request.is_confirmed {
+                return Ok(Some(survey.describe_acceptance(consensus.log(), *generation)));
+            }
             self.reservation = Some(Reservation::new(context, survey, snapshot));
             self.request_pacer = Pacer::default();
         }
@@ -269,18 +320,11 @@ impl LogRecovery {
     fn send_requests(&mut self, context: &mut Context) {
         let mut requests = Vec::new();
         if self.request_pacer.poll_periodic(context, context.settings.shard_tick()) {
-            // The other machines are asked only if the first round of the replicas' answers does not suffice.
-            if self.reading.is_none()
-                && !self.request_duration.is_zero()
-                && !are_all_replicas_intact(context.map(), &self.states)
-            {
-                let nodes = context
-                    .map()
-                    .nodes
-                    .iter()
-                    .filter(|(_, spec)| !self.responders.contains(&spec.machine_id));
+            if self.reading.is_none() {
+                let node_ids =
+                    context.map().nodes.keys().filter(|node_id| !self.responders.contains_key(node_id));
                 let request = RecoveryRequest::ReadMap { map_version: context.map().version };
-                requests.extend(nodes.map(|(&node_id, _)| (node_id, request.clone())));
+                requests.extend(node_ids.map(|&node_id| (node_id, request.clone())));
             }
             self.request_duration += context.settings.shard_tick();
             let pause = RecoveryRequest::Pause { generation: self.followed_generation };
@@ -300,8 +344,8 @@ impl LogRecovery {
         }
     }
 
-    fn finish_attempt(&self, context: &mut Context, result: AdminResult) {
-        let reading = self.reading.as_ref().filter(|_| result.is_ok());
+    fn finish_attempt(&self, context: &mut Context, result: AcceptanceResult) {
+        let reading = self.reading.as_ref().filter(|_| result.is_ok() && self.request.is_confirmed);
         for (replica, shard_id) in list_replicas(context) {
             let request = reading.and_then(|Reading { survey, generation, .. }| {
                 let last_index = survey.shards.get(&shard_id)?.end.index;
@@ -314,6 +358,6 @@ impl LogRecovery {
             tracing::warn!(reason, "the surviving disks were not accepted");
             context.count_event("sequencer_disk_acceptances_refused");
         }
-        context.send_message(self.caller.0, Message::AdminReply { tag: self.caller.1, result });
+        context.send_message(self.caller, Message::DisksAccepted(result));
     }
 }

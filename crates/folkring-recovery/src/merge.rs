@@ -36,6 +36,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::coverage::{LogRange, covers_entries, covers_revisions};
 use crate::outdated_shards::{check_unconfirmed_writes, find_outdated_start, merge_missed_entries};
+use crate::reading::Reading;
 use crate::survey::{ShardExtent, Survey};
 
 /// By the node that stores them.
@@ -44,13 +45,11 @@ pub(crate) type Excerpts = BTreeMap<NodeId, LogExcerpt>;
 pub(crate) type Entries = BTreeMap<u64, CommittedBatch>;
 
 pub(crate) fn build_snapshot(
-    survey: &Survey,
-    filter: &ExcerptFilter,
-    excerpts: &Excerpts,
+    reading: &Reading,
     log: &EntryLog,
-    generation: LogGeneration,
     membership: Membership,
 ) -> Result<Snapshot, String> {
+    let &Reading { ref survey, ref filter, ref excerpts, ref first_map, generation, .. } = reading;
     let suffix = select_proven_suffix(survey, filter, excerpts, log);
     let retained_slices = survey.shards.keys().flat_map(|&shard_id| log.get_retained_slices(shard_id));
     let slices =
@@ -96,7 +95,7 @@ pub(crate) fn build_snapshot(
         ));
     }
     let position = renumber(Position { index: last.index + 1, revision, ..last });
-    let state = build_state(survey, log.applied(), generation, position, membership);
+    let state = build_state(survey, log.applied(), first_map, position, membership);
     let mut retained = BTreeMap::new();
     for (&shard_id, extent) in &survey.shards {
         let slices = if is_outdated(&shard_id) {
@@ -250,7 +249,7 @@ pub(crate) fn insert_records<'a>(records: &mut BTreeMap<Revision, Record<'a>>, t
 fn build_state(
     survey: &Survey,
     own_state: &AppliedState,
-    generation: LogGeneration,
+    first_map: &Arc<ClusterMap>,
     position: Position,
     membership: Membership,
 ) -> AppliedState {
@@ -265,10 +264,7 @@ fn build_state(
             state.apply_control(&entry.batch.control);
         }
     }
-    let mut map = ClusterMap::clone(&survey.map);
-    map.skip_to_version(generation.first_map_version());
-    map.next_node_id = map.next_node_id.max(generation.first_node_id());
-    state.start_generation(position, &Arc::new(map), membership);
+    state.start_generation(position, first_map, membership);
     state
 }
 

@@ -1,13 +1,14 @@
 //! Reads the excerpts of the surveyed replicas in pages, because what the shards lack can exceed the size of a message.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use folkring_role::Context;
 use folkring_wire::batch::LogGeneration;
 use folkring_wire::recovery::{ExcerptCursor, ExcerptFilter, LogExcerpt, RecoveryRequest};
-use folkring_wire::{Instant, NodeId};
+use folkring_wire::{ClusterMap, Instant, MachineId, NodeId};
 
+use crate::lost_machines::replace_lost_nodes;
 use crate::merge::Excerpts;
 use crate::survey::Survey;
 
@@ -22,6 +23,8 @@ struct PartialExcerpt {
 pub(crate) struct Reading {
     pub survey: Survey,
     pub generation: LogGeneration,
+    /// The map with which `generation` starts.
+    pub first_map: Arc<ClusterMap>,
     pub filter: Arc<ExcerptFilter>,
     /// The complete excerpts of the surveyed replicas and of this sequencer.
     pub excerpts: Excerpts,
@@ -29,10 +32,25 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    pub fn new(survey: Survey, generation: LogGeneration) -> Result<Self, String> {
+    pub fn new(
+        survey: Survey,
+        generation: LogGeneration,
+        lost_machines: &BTreeSet<MachineId>,
+    ) -> Result<Self, String> {
+        let mut map = ClusterMap::clone(&survey.map);
+        map.skip_to_version(generation.first_map_version());
+        map.next_node_id = map.next_node_id.max(generation.first_node_id());
+        replace_lost_nodes(&mut map, lost_machines);
         let filter = Arc::new(survey.build_filter()?);
         let partial_excerpts = survey.states.keys().map(|&id| (id, PartialExcerpt::default())).collect();
-        Ok(Self { survey, generation, filter, excerpts: Excerpts::new(), partial_excerpts })
+        Ok(Self {
+            survey,
+            generation,
+            first_map: Arc::new(map),
+            filter,
+            excerpts: Excerpts::new(),
+            partial_excerpts,
+        })
     }
 
     /// Ignores a repeated page.

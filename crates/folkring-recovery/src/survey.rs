@@ -1,16 +1,16 @@
 //! Derives from the replicas' positions how much of the log each shard has.
 //!
 //! An acknowledged write is on two replicas of each touched shard. So the furthest of any two intact replicas has
-//! it. If fewer are intact, all three must answer, and the furthest then has all that still exists.
+//! it. If fewer are intact, all three must answer or be declared lost, and the furthest then has all that still exists.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use folkring_consensus::log::EntryLog;
-use folkring_wire::batch::{LogGeneration, Position};
+use folkring_wire::batch::{Control, LogGeneration, Position};
 use folkring_wire::map::{REPLICA_COUNT, SlotSet};
-use folkring_wire::recovery::{ExcerptFilter, ReplicaState};
-use folkring_wire::{ClusterMap, NodeId, Role, ShardId};
+use folkring_wire::recovery::{Acceptance, ExcerptFilter, LogEnd, ReplicaState};
+use folkring_wire::{ClusterMap, MachineId, NodeId, Role, ShardId};
 
 use crate::outdated_shards::EntryKey;
 use crate::suffixes::remove_replaced_entries;
@@ -60,6 +60,7 @@ impl Survey {
     pub fn new(
         map: &Arc<ClusterMap>,
         states: &ReplicaStates,
+        lost_machines: &BTreeSet<MachineId>,
         log: &EntryLog,
         is_any_node_absent: bool,
     ) -> Result<Self, String> {
@@ -69,7 +70,7 @@ impl Survey {
                 "every sequencer and replica has answered, so restore a backup unless a lost disk can be attached again"
             }
         };
-        map.list_shards().try_for_each(|shard_id| check_quorum(map, states, shard_id))?;
+        map.list_shards().try_for_each(|shard_id| check_quorum(map, states, lost_machines, shard_id))?;
         let reserved_generation = states.values().map(|state| state.reserved_generation).max();
         let get_generation = |state: &ReplicaState| LogGeneration::from_index(state.position.index);
         let (unused_replicas, mut states) = (list_unused_majorities(map, states), states.clone());
@@ -167,10 +168,36 @@ impl Survey {
         self.generation.max(self.reserved_generation).max(LogGeneration::from_map_version(self.map.version))
     }
 
+    /// What the surveyed replicas and the committed entries of `log` contribute to `generation`.
+    pub fn describe_acceptance(&self, log: &EntryLog, generation: LogGeneration) -> Acceptance {
+        let find_shard_end = |&shard_id: &ShardId| {
+            let states = self.states.iter().filter(|(replica, _)| self.is_replica_of(**replica, shard_id));
+            let ends = states.map(|(_, state)| LogEnd {
+                revision: state.get_end().revision,
+                log_time: state.suffix.entries.last().map_or(state.log_time, |last| last.batch.log_time),
+            });
+            ends.max()
+        };
+        let shard_ends = BTreeSet::from_iter(&self.map.slot_owners).into_iter().filter_map(find_shard_end);
+        let shard_ends = BTreeSet::from_iter(shard_ends);
+        let own_end = LogEnd { revision: log.applied().position.revision, log_time: log.applied().log_time };
+        Acceptance {
+            generation,
+            end: shard_ends.last().map_or(own_end, |&end| end.max(own_end)),
+            earliest_shard_end: shard_ends.first().copied().unwrap_or_default(),
+        }
+    }
+
     /// Whether every shard can continue with `log`. Fails if a shard contradicts one of its committed entries.
     pub fn is_within_log(&self, log: &EntryLog) -> Result<bool, String> {
         let (commit_index, uncommitted) = (log.applied().index(), log.list_uncommitted_batches());
-        let mut is_within_log = true;
+        let map_versions = uncommitted.iter().filter_map(|batch| match &batch.control {
+            Some(Control::Map(map)) => Some(map.version),
+            _ => None,
+        });
+        // A log that lacks the newest map would issue its version again. The first map precedes every log.
+        let mut is_within_log =
+            self.map.version <= map_versions.fold(log.applied().map.version.max(1), u64::max);
         for (&shard_id, &ShardExtent { end, .. }) in &self.shards {
             if let Some(own) = log.positions().get_position(end.index).filter(|&own| own != end) {
                 return Err(format!(
@@ -217,7 +244,12 @@ fn list_unused_majorities(map: &ClusterMap, states: &ReplicaStates) -> Vec<NodeI
     unused_replicas.filter(|replicas| replicas.len() > REPLICA_COUNT / 2).flatten().collect()
 }
 
-fn check_quorum(map: &ClusterMap, states: &ReplicaStates, shard_id: ShardId) -> Result<(), String> {
+fn check_quorum(
+    map: &ClusterMap,
+    states: &ReplicaStates,
+    lost_machines: &BTreeSet<MachineId>,
+    shard_id: ShardId,
+) -> Result<(), String> {
     let replicas = map.get_replicas(shard_id);
     let answers = replicas.iter().filter_map(|replica| Some((replica, states.get(replica)?)));
     // The newest replica may have replaced another one in a map that the shard has not applied. It can then lack a write
@@ -230,7 +262,9 @@ fn check_quorum(map: &ClusterMap, states: &ReplicaStates, shard_id: ShardId) -> 
             && (state.has_original_disk || Some(replica) != possible_successor)
     };
     let intact_count = answers.filter(is_intact).count();
-    let silent: Vec<_> = replicas.iter().filter(|id| !states.contains_key(id)).map(|id| id.0).collect();
+    let is_silent =
+        |id: &&NodeId| !states.contains_key(id) && !lost_machines.contains(&map.nodes[id].machine_id);
+    let silent: Vec<_> = replicas.iter().filter(is_silent).map(|id| id.0).collect();
     if silent.is_empty() || intact_count > REPLICA_COUNT / 2 {
         return Ok(());
     }

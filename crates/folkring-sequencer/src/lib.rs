@@ -21,7 +21,6 @@ use folkring_recovery::LogRecovery;
 use folkring_role::{Context, DiskCompletion, NodeConfig, RoleMachine};
 use folkring_storage::Result;
 use folkring_stream::ReportExpander;
-use folkring_wire::admin::AdminCommand;
 use folkring_wire::batch::Control;
 use folkring_wire::hints::{HintMessage, HintRange};
 use folkring_wire::sequencer::entry::{AppliedState, EntryHeader};
@@ -283,12 +282,18 @@ impl RoleMachine for Sequencer {
                 let status = health::build_cluster_status(context, &self.consensus, self.leader.as_ref());
                 context.send_message(from, Message::Status { tag, status: Box::new(status) });
             }
-            Message::Admin { tag, command: AdminCommand::AcceptSurvivingDisks } => {
-                if !self.consensus.can_accept_disks() {
-                    // The operator waits for a reply from each sequencer, and only one gives a result.
-                    return self.handle_message(context, from, Message::GetStatus { tag });
+            Message::AcceptDisks(request) => {
+                if self.consensus.get_leader().is_none() {
+                    context.update_map(&request.map);
                 }
-                self.log_recovery.get_or_insert_with(|| LogRecovery::new(context)).caller = (from, tag);
+                match &mut self.log_recovery {
+                    // The operator waits for a reply from each sequencer, and only one gives a result.
+                    _ if !self.consensus.can_accept_disks() => {
+                        self.handle_message(context, from, Message::GetStatus { tag: 0 })
+                    }
+                    Some(recovery) => recovery.handle_repeated_request(context, from, &request),
+                    None => self.log_recovery = Some(LogRecovery::new(context, from, request)),
+                }
             }
             Message::RecoveryReply { attempt_id, reply } => {
                 if let Some(recovery) = &mut self.log_recovery {

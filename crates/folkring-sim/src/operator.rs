@@ -3,28 +3,40 @@
 //! A wait counts as correct only if the injected faults explain it and a status gives its cause. In any other
 //! case nothing here ends the wait, and the run fails.
 
+use std::collections::BTreeSet;
+
 use folkring_protocol::{
     MachineId, Message, NodeId, Role,
-    admin::{AdminCommand, AdminResult},
     sequencer::LOST_LOG_CONDITION,
+    wire::recovery::{AcceptanceRequest, AcceptanceResult},
 };
 
 use crate::{Cluster, Envelope, SECOND, Simulation, cluster::PROBE_NODE_ID};
 
 impl Cluster {
-    /// Sends the command to every sequencer, as `folkring cluster accept-surviving-disks` does.
+    /// A confirmed request with the cluster's first map and no lost machine.
+    pub fn build_acceptance_request(&self) -> AcceptanceRequest {
+        AcceptanceRequest { map: self.get_first_map(), lost_machines: BTreeSet::new(), is_confirmed: true }
+    }
+
     pub fn accept_surviving_disks(&mut self) {
+        self.send_acceptance_request(&self.build_acceptance_request());
+    }
+
+    /// Sends `request` to every sequencer, as `folkring cluster accept-surviving-disks` does.
+    fn send_acceptance_request(&mut self, request: &AcceptanceRequest) {
         self.count_event("simulated_disk_acceptances");
-        for to in self.list_nodes(Role::Sequencer) {
-            let message = Message::Admin { tag: 0, command: AdminCommand::AcceptSurvivingDisks };
+        let node_ids = self.map.list_nodes(Role::Sequencer).chain(request.map.list_nodes(Role::Sequencer));
+        for to in BTreeSet::from_iter(node_ids) {
+            let message = Message::AcceptDisks(request.clone());
             self.deliver_message(Envelope { from: PROBE_NODE_ID, to, message });
         }
     }
 
     /// Returns the result of [`Self::accept_surviving_disks`], if it has arrived since the last call.
-    pub fn take_admin_result(&mut self) -> Option<AdminResult> {
+    pub fn take_acceptance_result(&mut self) -> Option<AcceptanceResult> {
         self.probe_replies.drain(..).rev().find_map(|reply| match reply {
-            Message::AdminReply { result, .. } => Some(result),
+            Message::DisksAccepted(result) => Some(result),
             _ => None,
         })
     }
@@ -65,12 +77,28 @@ impl Cluster {
 
 impl Simulation {
     /// Runs `folkring cluster accept-surviving-disks`. Returns `None` if no sequencer gives a result.
-    pub fn execute_disk_acceptance(&mut self) -> Option<AdminResult> {
+    pub fn execute_disk_acceptance(&mut self) -> Option<AcceptanceResult> {
+        self.execute_acceptance_request(&self.cluster.build_acceptance_request())
+    }
+
+    /// Like [`Self::execute_disk_acceptance`], with `--lost-machine` for each of `machine_ids`.
+    pub fn accept_disks_without(
+        &mut self,
+        machine_ids: impl IntoIterator<Item = MachineId>,
+    ) -> Option<AcceptanceResult> {
+        let lost_machines = machine_ids.into_iter().collect();
+        self.execute_acceptance_request(&AcceptanceRequest {
+            lost_machines,
+            ..self.cluster.build_acceptance_request()
+        })
+    }
+
+    pub fn execute_acceptance_request(&mut self, request: &AcceptanceRequest) -> Option<AcceptanceResult> {
         self.cluster.probe_replies.clear();
-        self.cluster.accept_surviving_disks();
+        self.cluster.send_acceptance_request(request);
         let deadline = self.cluster.now + 10 * SECOND;
         while self.run_next_event(deadline) {
-            if let Some(result) = self.cluster.take_admin_result() {
+            if let Some(result) = self.cluster.take_acceptance_result() {
                 return Some(result);
             }
         }

@@ -51,9 +51,6 @@ pub enum AdminCommand {
         last_slot: Slot,
         shard_id: ShardId,
     },
-    /// Lets the running sequencers elect a leader without the missing ones, after recovering from the shards what
-    /// their logs lack. The sequencer with the longest log executes it.
-    AcceptSurvivingDisks,
 }
 
 impl AdminCommand {

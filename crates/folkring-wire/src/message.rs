@@ -11,7 +11,7 @@ use crate::admin::{AdminCommand, AdminResult};
 use crate::batch::{LogGeneration, Position};
 use crate::certification::VerdictBatch;
 use crate::query::{ShardQuery, ShardReply};
-use crate::recovery::{RecoveryReply, RecoveryRequest};
+use crate::recovery::{AcceptanceRequest, AcceptanceResult, RecoveryReply, RecoveryRequest};
 use crate::report::DurableReport;
 use crate::sequencer::message::{CommitNotice, SequencerMessage};
 use crate::status::{ClusterStatus, NodeHealth};
@@ -200,7 +200,10 @@ pub enum Message {
     /// Leader to proxy, after `Map`: the batch had no effect, because its `map_version` lacks a revocation.
     CertifyRefused(BatchName),
 
-    /// To a shard replica, from a sequencer that executes `AcceptSurvivingDisks`.
+    /// Operator to every sequencer. The one with the longest log replies with `DisksAccepted`, and the others with `Status`.
+    AcceptDisks(AcceptanceRequest),
+    DisksAccepted(AcceptanceResult),
+    /// From a sequencer that executes `AcceptDisks`.
     Recover {
         attempt_id: u64,
         request: RecoveryRequest,
@@ -241,6 +244,8 @@ impl Message {
             | Self::LeaderState { .. }
             | Self::Admin { .. }
             | Self::AdminReply { .. }
+            | Self::AcceptDisks(_)
+            | Self::DisksAccepted(_)
             | Self::ExpiryDue(_) => Channel::Bulk,
             Self::Health { nodes, .. } if nodes.is_empty() => Channel::Bulk,
             Self::Sequencer(message) => message.channel(),

@@ -1,6 +1,6 @@
-//! All that a sequencer asks of a replica in order to recover a lost log.
+//! The operator's request to recover a lost log, and all that a sequencer asks of the other nodes for that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use folkring_book::{Revision, UnixMillis};
@@ -12,7 +12,37 @@ use crate::codec::encode_value;
 use crate::hints::Hint;
 use crate::map::SlotSet;
 use crate::stream::CommittedTerms;
-use crate::{Channel, ClusterMap};
+use crate::{Channel, ClusterMap, MachineId};
+
+/// The arguments of `accept-surviving-disks`. No gateway passes them on, because only a leader can confirm a token.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcceptanceRequest {
+    /// The newest map that the operator has. It can list machines that no running node knows.
+    pub map: Arc<ClusterMap>,
+    /// Absent machines whose data the operator gives up.
+    pub lost_machines: BTreeSet<MachineId>,
+    /// If false, the sequencer makes every check and gives the result, but does not continue the log.
+    pub is_confirmed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub revision: Revision,
+    pub log_time: UnixMillis,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// In which the log continues.
+    pub generation: LogGeneration,
+    /// The last entry that is kept.
+    pub end: LogEnd,
+    /// Of the shard whose replicas are furthest behind. It keeps a later write only if another node has that.
+    pub earliest_shard_end: LogEnd,
+}
+
+/// An error gives the reason for which nothing was changed.
+pub type AcceptanceResult = Result<Acceptance, String>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SuffixEntry {

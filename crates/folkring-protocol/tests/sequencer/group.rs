@@ -10,7 +10,6 @@ use folkring_role::{Action, DiskJob, NodeConfig};
 use folkring_sequencer::Sequencer;
 use folkring_storage::{MemoryDiskSnapshot, MemoryFileSystem};
 use folkring_test_support::build_map;
-use folkring_wire::admin::{AdminCommand, AdminResult};
 use folkring_wire::batch::CommittedBatch;
 use folkring_wire::certification::VerdictBatch;
 use folkring_wire::report::DurableReport;
@@ -259,12 +258,6 @@ impl Group {
     pub fn post_offer(&mut self, index: usize, slot: u16) -> Option<VerdictBatch> {
         let message = self.build_post(index, slot);
         self.call_certify(index, message)
-    }
-
-    pub fn run_command(&mut self, index: usize, command: AdminCommand) -> AdminResult {
-        let extract =
-            |reply| if let Message::AdminReply { result, .. } = reply { Some(result) } else { None };
-        self.call_member(index, Message::Admin { tag: 0, command }, extract).unwrap()
     }
 
     pub fn describe_problems(&mut self, index: usize) -> String {

@@ -2,7 +2,8 @@
 
 use folkring_book::Revision;
 use folkring_storage::{FileSystem, MemoryFileSystem};
-use folkring_wire::admin::AdminCommand;
+use folkring_wire::Message;
+use folkring_wire::recovery::AcceptanceRequest;
 
 use super::group::{Group, Packet, build_settings};
 
@@ -138,5 +139,9 @@ fn operator_cannot_accept_the_disks_of_a_minority() {
     let mut group = Group::start(3, build_settings());
     (0..3).for_each(|index| group.stop_member(index));
     group.restart_member(2);
-    assert!(group.run_command(2, AdminCommand::AcceptSurvivingDisks).unwrap_err().contains("only 1 of 3"));
+    let request =
+        AcceptanceRequest { map: Default::default(), lost_machines: Default::default(), is_confirmed: true };
+    let extract = |reply| if let Message::DisksAccepted(result) = reply { Some(result) } else { None };
+    let result = group.call_member(2, Message::AcceptDisks(request), extract).unwrap();
+    assert!(result.unwrap_err().contains("only 1 of 3"));
 }

@@ -1,8 +1,9 @@
 //! The statuses and counters of the simulated nodes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use folkring_protocol::{NodeId, Role, status::RoleStatus};
+use folkring_protocol::{ClusterMap, NodeId, Role, status::RoleStatus};
 
 use super::Cluster;
 
@@ -10,6 +11,10 @@ impl Cluster {
     /// Returns `None` if the node is not running.
     pub fn get_status(&self, node_id: NodeId) -> Option<RoleStatus> {
         Some(self.hosts.get(&node_id)?.process.as_ref()?.node.get_status().role)
+    }
+
+    pub fn get_first_map(&self) -> Arc<ClusterMap> {
+        self.map_history[0].clone()
     }
 
     pub fn is_running(&self, node_id: NodeId) -> bool {

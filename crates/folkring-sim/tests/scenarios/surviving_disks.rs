@@ -78,8 +78,7 @@ pub fn lose_log(fixture: &mut Fixture, lost: &[NodeId]) {
 }
 
 pub fn recover_from_shards(fixture: &mut Fixture) {
-    let map_version = fixture.execute_disk_acceptance().unwrap().unwrap();
-    assert_eq!(LogGeneration::from_map_version(map_version), LogGeneration(1));
+    assert_eq!(fixture.execute_disk_acceptance().unwrap().unwrap().generation, LogGeneration(1));
     fixture.wait_until_healthy();
 }
 
@@ -362,8 +361,8 @@ fn committed_loop_that_only_the_sequencers_have_is_kept() {
             let revision = fixture.cluster.log.get_last_revision();
             lose_log(fixture, &sequencers[..lost_count]);
             assert_eq!(fixture.cluster.find_leader(), None);
-            let map_version = fixture.execute_disk_acceptance().unwrap().unwrap();
-            assert_eq!(LogGeneration::from_map_version(map_version).0, lost_count as u64 - 1);
+            let acceptance = fixture.execute_disk_acceptance().unwrap().unwrap();
+            assert_eq!(acceptance.generation.0, lost_count as u64 - 1);
             assert_eq!(expect_commit(fixture.execute_proposal(None)).revision, revision);
         });
     }

@@ -108,7 +108,7 @@ fn refuses_to_accept_surviving_disks_for_a_token() {
     let command = json!({ "command_json": json!("accept_surviving_disks").to_string() });
     let cluster = start_cluster(&[]);
     let api = Api::for_gateway(&cluster, 0);
-    api.post("/v1/cluster/commands", command).expect_error(400, "INVALID_ARGUMENT", "accept-surviving-disks");
+    api.post("/v1/cluster/commands", command).expect_error(400, "INVALID_ARGUMENT", "unknown variant");
 }
 
 #[test]

@@ -76,17 +76,17 @@ fn machine_deletes_its_replaced_replicas_before_it_copies_new_ones() {
     assert_replaced_replicas_are_deleted(start_custom_cluster(4, &[]).directory(), || {});
 }
 
-/// A restarted supervisor cannot tell these replicas from ones that the recovery has dropped.
 #[test]
-#[should_panic(expected = "still exists")]
-fn known_issue_restarted_machine_keeps_its_replaced_replicas_after_a_log_recovery() {
+fn restarted_machine_deletes_its_replaced_replicas_after_a_log_recovery() {
     let cluster = start_custom_cluster(4, &[]);
     let directory = cluster.directory();
     Api::for_gateway(&cluster, 0).post_offer(json!({}));
     wait_until_healthy(directory);
     cluster.inject_fault(&[0, 1, 2, 3], Fault::Kill).unwrap();
     cluster.recover_machines(&[0, 1, 3]).unwrap();
-    wait_until(|| run_command(directory, "cluster accept-surviving-disks --confirm").is_ok());
+    wait_until(|| {
+        run_command(directory, "cluster accept-surviving-disks --lost-machine 2 --confirm").is_ok()
+    });
     cluster.recover_machines(&[2]).unwrap();
     assert_replaced_replicas_are_deleted(directory, || {
         run_command(directory, "cluster restart 1").unwrap();

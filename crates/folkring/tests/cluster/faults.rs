@@ -132,8 +132,9 @@ fn waits_for_the_operator_when_too_few_sequencers_are_certain() {
         problems.contains("2 of 3 sequencers answered") && problems.contains("accept-surviving-disks")
     });
     assert!(!status.has_leader());
-    assert_command_fails(directory, "cluster accept-surviving-disks", "--confirm");
-    run_command(directory, "cluster accept-surviving-disks --confirm").unwrap();
+    assert_command_fails(directory, "cluster accept-surviving-disks --confirm", "machines [2] do not answer");
+    assert_command_fails(directory, "cluster accept-surviving-disks --lost-machine 2", "--confirm");
+    run_command(directory, "cluster accept-surviving-disks --lost-machine 2 --confirm").unwrap();
     workload.verify_results();
 }
 

@@ -3,8 +3,10 @@
 use std::time::{Duration, Instant};
 
 use folkring_deployment::directory::ClusterDirectory;
+use folkring_deployment::fetch_cluster_status;
+use folkring_deployment::local::Fault;
 use folkring_host::status::NodeStatus;
-use folkring_protocol::MachineId;
+use folkring_protocol::{MachineId, Role};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -119,4 +121,60 @@ fn bench_verifies_the_writes_of_a_new_log_generation() {
     assert_eq!(check["violation_count"], 0, "{check}");
     // The initial book, the first book of the new generation and the final book all equal the replayed feed.
     assert_eq!(check["counts"]["snapshot_count"], 3, "{check}");
+}
+
+/// Machine 1 has the only copy of an acknowledged post, and is absent during the recovery.
+#[test]
+fn absent_machine_stops_the_command_until_it_is_declared_lost_and_then_returns_empty() {
+    let cluster = start_cluster();
+    let (api, directory) = (Api::for_gateway(&cluster, 0), cluster.directory());
+    run_command(directory, "cluster add-machines --count 1").unwrap();
+    let [emptied, lost] = [0, 1].map(|machine_id| directory.get_machine(MachineId(machine_id)));
+    let kept_offer = api.post_offer(json!({}));
+    let has_kept_offer = |node: &NodeStatus| node.role != "shard" || node.revision > 0;
+    wait_for_status(directory, |status| status.is_healthy() && status.list_nodes().all(has_kept_offer));
+    let map = directory.read_map().unwrap();
+    let replicas = lost.list_nodes(&map).filter(|(_, role)| matches!(role, Role::Shard(_)));
+    let old_paths = Vec::from_iter(replicas.map(|(node_id, _)| lost.node_directory(node_id)));
+    // A replica stores its position within `shard_tick_ms`.
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.inject_fault(&[2], Fault::Kill).unwrap();
+    let dropped_offer = commit_write(&api, "/v1/offers", &create_post(json!({})))["offer"].take();
+    cluster.inject_fault(&[0, 1, 3], Fault::Kill).unwrap();
+    std::fs::remove_dir_all(&emptied.data_directory).unwrap();
+    cluster.recover_machines(&[0, 2]).unwrap();
+
+    let wait_for_error = |options: &str, expected: &str| {
+        wait_until(|| {
+            let message = run_command(directory, &format!("cluster accept-surviving-disks {options}"));
+            message.inspect_err(|message| eprint!("{message}")).unwrap_err().contains(expected)
+        })
+    };
+    wait_for_error("--confirm", "machines [1, 3] do not answer");
+    // Machine 3 is a spare.
+    wait_for_error("--confirm --lost-machine 1", "machines [3] do not answer");
+    let command = "cluster accept-surviving-disks --lost-machine 1 --lost-machine 3";
+    let preview =
+        build_command(command).args(["--json", "--directory"]).arg(directory.path()).output().unwrap();
+    assert!(!preview.status.success());
+    let preview: Value = serde_json::from_slice(&preview.stdout).unwrap();
+    assert_eq!((&preview["revision"], &preview["confirmed"]), (&kept_offer["version"], &json!(false)));
+    assert!(!fetch_cluster_status(directory).unwrap().has_leader());
+    let result = run_command(directory, &format!("{command} --confirm")).unwrap();
+    assert_eq!((&result["revision"], &result["time"]), (&preview["revision"], &preview["time"]));
+    let new_offer = commit_write(&api, "/v1/offers", &create_post(json!({})))["offer"].take();
+
+    assert!(!old_paths.is_empty() && old_paths.iter().all(|path| path.exists()), "{old_paths:?}");
+    cluster.recover_machines(&[1, 3]).unwrap();
+    wait_until_healthy(directory);
+    assert!(!old_paths.iter().any(|path| path.exists()), "one of {old_paths:?} still exists");
+    // Machine 1 now serves its share of the majorities.
+    cluster.inject_fault(&[2], Fault::Kill).unwrap();
+    let api = Api::for_gateway(&cluster, 1);
+    commit_write(&api, "/v1/offers", &create_post(json!({})));
+    let offer_ids =
+        [&kept_offer, &dropped_offer, &new_offer].map(|offer| offer["offer_id"].as_str().unwrap());
+    let offers = api.get(&format!("/v1/offers?offer_ids={}", offer_ids.join(","))).expect_success();
+    assert_eq!(offers["offers"], json!([kept_offer, new_offer]));
+    assert_no_panic(directory.path());
 }

@@ -394,7 +394,8 @@ fn revision_that_only_an_absent_machine_has_is_not_issued_again() {
         fixture.cluster.get_damaged_disk(rolled_back).restore_snapshot(&old_disk);
         fixture.cluster.network.clear_faults();
         fixture.run_for(2 * SECOND);
-        fixture.execute_disk_acceptance().unwrap().unwrap();
+        let absent_machine = fixture.get_machine(absent);
+        fixture.accept_disks_without([absent_machine]).unwrap().unwrap();
         assert!(expect_commit(fixture.execute_write(&fill, None)).revision > lost_revision);
         fixture.cluster.clear_faults();
         fixture.wait_until_healthy();
@@ -514,9 +515,10 @@ fn node_ids_of_a_lost_map_are_not_issued_again() {
             {
                 fixture.cluster.restart_node(node_id);
             }
+            let absent_machine = map.machines.keys().copied().find(|id| !machine_ids.contains(id));
             fixture.cluster.map = map;
             fixture.run_for(2 * SECOND);
-            fixture.execute_disk_acceptance().unwrap().unwrap();
+            fixture.accept_disks_without(absent_machine).unwrap().unwrap();
             fixture.run_for(2 * SECOND);
             fixture.cluster.clear_faults();
             fixture.wait_until_healthy();

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::setting_limits::check_settings;
 use folkring_deployment::{RotationStep, restart_machines, rotate_keys};
 use folkring_protocol::MachineId;
 use serde_json::json;
 
-use super::ArchiveOption;
+use super::{ArchiveOption, surviving_disks};
 use crate::display::{create_progress_bar, format_table};
 use crate::duration::parse_duration;
 use crate::globals::Globals;
@@ -36,12 +36,8 @@ pub enum Command {
     },
     /// Replace the certificate authority, the certificates and the token key, in three steps
     RotateKeys { step: Step },
-    /// Continue without the missing sequencers, and recover from the shards what the running ones lack
-    AcceptSurvivingDisks {
-        /// Confirm that writes which were never acknowledged, and which no running node has, may be dropped
-        #[arg(long)]
-        confirm: bool,
-    },
+    /// Continue although sequencers have lost their logs, and recover from the shards what the running ones lack
+    AcceptSurvivingDisks(surviving_disks::Arguments),
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -83,18 +79,7 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
             let result = json!({ "bundle": directory.get_bundle().path });
             globals.print_result(&result, || format!("{RELOAD_ADVICE} Then {next_action}."))
         }
-        Command::AcceptSurvivingDisks { confirm } => {
-            ensure!(
-                confirm,
-                "unacknowledged writes that no running node has are dropped, and feed positions can expire; add --confirm"
-            );
-            let (node_id, generation) =
-                directory.open_operator()?.with_long_timeout().accept_surviving_disks()?;
-            let result = json!({ "node_ids": [node_id], "log_generation": generation });
-            globals.print_result(&result, || {
-                format!("Sequencer {node_id} continues the log in generation {generation}.")
-            })
-        }
+        Command::AcceptSurvivingDisks(arguments) => surviving_disks::run(arguments, &directory, globals),
     }
 }
 

@@ -6,6 +6,7 @@ mod init;
 mod maintenance;
 mod start;
 mod status;
+mod surviving_disks;
 
 use anyhow::Result;
 

@@ -1,9 +1,11 @@
-//! A recovery does not continue from replicas that were replaced while their machines were down.
+//! A recovery does not continue from replicas that were replaced while their machines were down, unless the operator
+//! declares every absent machine lost.
 
 use std::collections::BTreeSet;
 
-use folkring_protocol::{MachineId, Role};
-use folkring_sim::{CrashKind, SECOND, SimulationConfig};
+use folkring_protocol::wire::recovery::AcceptanceRequest;
+use folkring_protocol::{MachineId, Message, Role, ShardId, admin::AdminCommand, gateway::ReadRequest};
+use folkring_sim::{CrashKind, Envelope, MessageFate, SECOND, SimulationConfig};
 
 use super::{list_replicas, recover_from_shards};
 use crate::fixture::{Fixture, expect_commit};
@@ -13,7 +15,8 @@ fn create_fixture() -> Fixture {
     // At this planned load, no sequencer shares a machine with a replica.
     config.add_storage_relays(1);
     config.topology.plan.storage_group_count = Some(1);
-    config.settings.replacement_delay_ms = 2_000;
+    // A slot move takes one retention period.
+    (config.settings.replacement_delay_ms, config.settings.revision_retention_ms) = (2_000, 30_000);
     let mut fixture = Fixture::new(config);
     fixture.run_for(SECOND);
     fixture
@@ -72,28 +75,145 @@ fn start_only_replaced_replicas(fixture: &mut Fixture) -> BTreeSet<MachineId> {
     &stopped_machines - &replaced_machines
 }
 
+#[track_caller]
+fn assert_refusal_names(fixture: &mut Fixture, absent_machines: &BTreeSet<MachineId>) {
+    let error = fixture.execute_disk_acceptance().unwrap().unwrap_err();
+    let machine_numbers = Vec::from_iter(absent_machines.iter().map(|machine_id| machine_id.0));
+    assert!(error.starts_with(&format!("machines {machine_numbers:?} do not answer")), "{error}");
+}
+
 #[test]
 fn recovery_from_two_replaced_replicas_is_refused_until_the_other_machines_run() {
     let fixture = &mut create_fixture();
     let stopped_machines = start_only_replaced_replicas(fixture);
-    let error = fixture.execute_disk_acceptance().unwrap().unwrap_err();
-    let machine_numbers = Vec::from_iter(stopped_machines.iter().map(|machine_id| machine_id.0));
-    assert!(error.starts_with(&format!("machines {machine_numbers:?} do not answer")), "{error}");
+    assert_refusal_names(fixture, &stopped_machines);
     start_machines(fixture, &stopped_machines);
     recover_from_shards(fixture);
     assert_eq!(fixture.cluster.log.dropped_revisions().len(), 0);
     fixture.recover_and_verify();
 }
 
-/// No running machine has a trace of the replacement, so they are in the same state as if the absent ones were lost for good.
-#[test]
-#[should_panic(expected = "the replaced replicas were accepted")]
-fn known_issue_replaced_replicas_are_accepted_if_every_other_running_machine_has_lost_its_map() {
-    let fixture = &mut create_fixture();
+/// Like [`start_only_replaced_replicas`], but every machine runs except those of the current replicas, which it returns. No
+/// running machine has a trace of the replacement.
+fn start_all_but_current_replicas(fixture: &mut Fixture) -> BTreeSet<MachineId> {
     let emptied_machines = &start_only_replaced_replicas(fixture) - &list_storage_machines(fixture);
     emptied_machines.iter().for_each(|&machine_id| fixture.cluster.reset_machine_map(machine_id));
     start_machines(fixture, &emptied_machines);
-    assert!(fixture.execute_disk_acceptance().unwrap().is_err(), "the replaced replicas were accepted");
+    list_storage_machines(fixture)
+}
+
+#[test]
+fn recovery_is_refused_for_absent_spares_that_have_become_replicas() {
+    let fixture = &mut create_fixture();
+    let storage_machines = start_all_but_current_replicas(fixture);
+    assert_refusal_names(fixture, &storage_machines);
+    start_machines(fixture, &storage_machines);
+    recover_from_shards(fixture);
+    assert_eq!(fixture.cluster.log.dropped_revisions().len(), 0);
+    fixture.recover_and_verify();
+}
+
+#[test]
+fn unconfirmed_command_shows_the_old_end_of_replaced_replicas_and_changes_nothing() {
+    let fixture = &mut create_fixture();
+    let (revision, time) = (fixture.cluster.log.get_last_revision(), fixture.cluster.get_true_time());
+    let lost_machines = start_all_but_current_replicas(fixture);
+    let request = fixture.cluster.build_acceptance_request();
+    let request = AcceptanceRequest { lost_machines: lost_machines.clone(), is_confirmed: false, ..request };
+    let end = fixture.execute_acceptance_request(&request).unwrap().unwrap().end;
+    assert!(end.revision == revision && end.log_time.abs_diff(time) < 1_000, "{end:?} at {time}");
+    start_machines(fixture, &lost_machines);
+    assert_eq!(fixture.cluster.find_leader(), None);
+    let acceptance = fixture.execute_disk_acceptance().unwrap().unwrap();
+    assert_eq!((acceptance.generation.0, acceptance.end.revision), (1, revision.next()));
+    fixture.assert_loop_cleared_once();
+    fixture.recover_and_verify();
+}
+
+#[test]
+fn map_of_the_operator_reveals_a_replacement_that_no_running_machine_knows() {
+    let fixture = &mut create_fixture();
+    let lost_machines = start_all_but_current_replicas(fixture);
+    let request = AcceptanceRequest { map: fixture.cluster.map.clone(), lost_machines, is_confirmed: true };
+    // The first attempt may end before the old replicas' machines have started their nodes of that map.
+    fixture.execute_acceptance_request(&request).unwrap().unwrap_err();
+    let error = fixture.execute_acceptance_request(&request).unwrap().unwrap_err();
+    assert!(error.starts_with("no replica of shard 0 has its data"), "{error}");
+}
+
+#[test]
+fn machine_that_answers_or_does_not_exist_cannot_be_declared_lost() {
+    let fixture = &mut create_fixture();
+    let stopped_machines = lose_sequencer_machines(fixture);
+    start_machines(fixture, &stopped_machines);
+    for (machine_id, expected) in [(7, "names a machine that answers"), (700, "is not in cluster map")] {
+        let error = fixture.accept_disks_without([MachineId(machine_id)]).unwrap().unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn lost_machine_returns_without_the_nodes_that_had_its_data() {
+    let fixture = &mut create_fixture();
+    let (old_map, machine_log) = (fixture.cluster.map.clone(), fixture.list_machine_logs()[0]);
+    let node_ids = [machine_log, fixture.list_sequencers()[0]];
+    let lost_machines = BTreeSet::from(node_ids.map(|node_id| fixture.get_machine(node_id)));
+    let stopped_machines = lose_sequencer_machines(fixture);
+    stop_machines(fixture, &lost_machines);
+    start_machines(fixture, &(&stopped_machines - &lost_machines));
+    fixture.accept_disks_without(lost_machines.clone()).unwrap().unwrap();
+    fixture.wait_until("a leader is elected", |simulation| simulation.cluster.find_leader().is_some());
+    // The machines return before the controller replaces their nodes.
+    fixture.cluster.clear_faults();
+    fixture.wait_until_healthy();
+    let map = fixture.cluster.map.clone();
+    let list_placements = |map: &folkring_protocol::ClusterMap| {
+        BTreeSet::from_iter(map.nodes.values().map(|spec| (spec.machine_id, spec.role)))
+    };
+    assert_eq!(list_placements(&map), list_placements(&old_map));
+    for (node_id, spec) in &old_map.nodes {
+        let has_data = matches!(spec.role, Role::Sequencer | Role::Shard(_) | Role::MachineLog);
+        let expected = !(has_data && lost_machines.contains(&spec.machine_id));
+        assert_eq!(fixture.cluster.is_running(*node_id), expected, "node {node_id}: {spec:?}");
+    }
+    fixture.assert_loop_cleared_once();
+    fixture.recover_and_verify();
+}
+
+/// Lost machines that have a quorum of the lost log elect a leader, which sends its map to the nodes that are silent for it.
+#[test]
+fn node_answers_a_map_of_an_earlier_generation_with_its_own() {
+    let fixture = &mut create_fixture();
+    let old_map = fixture.cluster.map.clone();
+    let stopped_machines = lose_sequencer_machines(fixture);
+    start_machines(fixture, &stopped_machines);
+    recover_from_shards(fixture);
+    let (from, to) = (fixture.list_sequencers()[0], fixture.gateways[0]);
+    fixture.intercept_messages(MessageFate::Hold, move |envelope| {
+        envelope.to == from && matches!(envelope.message, Message::Map(_))
+    });
+    fixture.cluster.deliver_message(Envelope { from, to, message: Message::Map(old_map) });
+    fixture.run_for(SECOND);
+    assert_eq!(fixture.cluster.network.take_held_messages().len(), 1);
+}
+
+/// While no shard has a majority, the command is acknowledged although only machines without replicas have its map.
+#[test]
+fn slot_move_that_no_replica_has_seen_is_kept() {
+    let fixture = &mut create_fixture();
+    let slot = fixture.offers[0].offer_id.slot();
+    let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 3);
+    let storage_machines = list_storage_machines(fixture);
+    stop_machines(fixture, &storage_machines);
+    let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
+    fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+    // The command precedes the random exchange of maps between the nodes.
+    fixture.intercept_messages(MessageFate::Drop, |envelope| matches!(envelope.message, Message::Map(_)));
+    let stopped_machines = lose_sequencer_machines(fixture);
+    start_machines(fixture, &stopped_machines);
+    recover_from_shards(fixture);
+    fixture.recover_and_verify();
+    assert_eq!(fixture.cluster.map.get_slot_owner(slot), shard_id);
 }
 
 fn verify_recovery_without(
@@ -106,7 +226,13 @@ fn verify_recovery_without(
     stop_machines(fixture, &absent_machines);
     start_machines(fixture, &(&stopped_machines - &absent_machines));
     fixture.run_for(2 * SECOND);
-    recover_from_shards(fixture);
+    assert_refusal_names(fixture, &absent_machines);
+    fixture.accept_disks_without(absent_machines).unwrap().unwrap();
+    if fixture.gateways.iter().any(|&gateway| fixture.cluster.is_running(gateway)) {
+        fixture.assert_loop_cleared_once();
+    }
+    fixture.cluster.clear_faults();
+    fixture.wait_until_healthy();
     assert_eq!(fixture.cluster.log.dropped_revisions().len(), 0);
     fixture.recover_and_verify();
 }

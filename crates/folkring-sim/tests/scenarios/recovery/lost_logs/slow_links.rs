@@ -28,7 +28,7 @@ fn recover_with_bandwidth(fixture: &mut Fixture, mbit_per_s: f64) -> usize {
     fixture.cluster.accept_surviving_disks();
     let mut command_result = None;
     fixture.wait_until("the command has a result", |simulation| {
-        command_result = simulation.cluster.take_admin_result();
+        command_result = simulation.cluster.take_acceptance_result();
         command_result.is_some()
     });
     assert_eq!(command_result.unwrap().err(), None);
