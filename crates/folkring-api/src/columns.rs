@@ -5,6 +5,7 @@
 pub use folkring_book::columns::Encoder;
 use folkring_book::columns::HAS_TERMS_FLAG;
 use folkring_book::{Good, MemberId, Offer, OfferChange, OfferId, OfferStatus, Revision, Want};
+pub use folkring_compact as compact;
 use prost::Message;
 
 use crate::ConversionError;

@@ -4,9 +4,7 @@
 //! The log has no `give_good` for a fill, a cancel or an expiry. A filtered feed therefore has all of those.
 
 use folkring_api::MAX_FILTER_GOOD_COUNT;
-use folkring_api::columns::{Decoder, Encoder};
 use folkring_book::{Good, Offer, OfferChange};
-use folkring_protocol::query::ColumnChunk;
 
 use crate::error::{ApiError, ApiResult};
 
@@ -36,18 +34,5 @@ impl GoodsFilter {
             OfferChange::Whole(offer) => self.includes_offer(offer),
             OfferChange::Progress { .. } => true,
         }
-    }
-
-    pub fn filter_chunk(&self, chunk: &ColumnChunk) -> ColumnChunk {
-        let mut encoder = Encoder::default();
-        let push_offer = |offer| {
-            if self.includes_offer(&offer) {
-                encoder.push_offer(&offer);
-            }
-        };
-        Decoder::default().visit_offers(&chunk.columns, push_offer).expect("a shard encoded it");
-        let offer_count = encoder.count_entries() as u32;
-        let (columns, public_length) = encoder.take_columns();
-        ColumnChunk { offer_count, columns: columns.into(), public_length }
     }
 }

@@ -21,6 +21,7 @@ use crate::background::{STEP_BYTES, Urgency};
 use crate::core_link::CoreView;
 use crate::error::ApiResult;
 use crate::feed::FeedFormat;
+use crate::feed::encoding::Encoding;
 use crate::fleets::BufferReservation;
 use crate::grpc_framing::{MessageReader, create_response, encode_message};
 use crate::timing::add_timing_header;
@@ -141,10 +142,9 @@ impl Router {
                 create_response(service.watch_stream(caller, chunks))
             }
             "StreamFeed" => {
-                let frames = service
-                    .clone()
-                    .stream_feed(caller.clone(), Message::decode(request)?, FeedFormat::Grpc)
-                    .await?;
+                let request = folkring_api::v1::StreamFeedRequest::decode(request)?;
+                let format = FeedFormat::Grpc(Encoding::parse(request.encoding)?);
+                let frames = service.clone().stream_feed(caller.clone(), request, format).await?;
                 create_response(service.watch_stream(caller, frames))
             }
             _ => tonic::Status::unimplemented(format!("method {method:.80} does not exist")).into_http(),

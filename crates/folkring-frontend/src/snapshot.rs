@@ -5,6 +5,8 @@
 //!   revisions from the log's timestamps, without a message.
 //! - Sending is [background work](crate::background), with a deadline.
 
+mod chunk_writer;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,17 +20,16 @@ use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::gateway::{PageKey, ReadError, ReadResponse, exchanges_pages};
 use folkring_protocol::query::{ColumnChunk, Scan, ScanItems, ScanTable};
 use futures::{Stream, StreamExt, stream};
-use prost::Message;
-use prost::encoding::{WireType, encode_key, encode_varint};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use self::chunk_writer::ChunkWriter;
 use crate::Service;
 use crate::auth::Caller;
 use crate::background::measure_step;
 use crate::error::{ApiError, ApiResult};
+use crate::feed::encoding::Encoding;
 use crate::goods_filter::GoodsFilter;
-use crate::grpc_framing::encode_header;
 use crate::metrics::GaugeGuard;
 use crate::visibility::Visibility;
 
@@ -46,7 +47,6 @@ const SHARED_REVISION_INTERVAL: Duration = Duration::from_secs(2);
 const SHARED_REVISION_TIMEOUT: Duration = Duration::from_millis(2_250);
 /// Pacing never makes a download take longer than this, because its revision expires.
 const MAX_PACED_DURATION: Duration = Duration::from_secs(20);
-const COLUMNS_FIELD_NUMBER: u32 = 3;
 
 pub struct Snapshots {
     /// The newest shared revision, and the time until which downloads may start at it.
@@ -119,6 +119,7 @@ impl Service {
     ) -> ApiResult<impl Stream<Item = ApiResult<Bytes>>> {
         caller.check_book_access()?;
         let (slots, filter) = (parse_slots(&request)?, GoodsFilter::parse(&request.goods)?);
+        let encoding = Encoding::parse(request.encoding)?;
         let guards =
             (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.snapshot_stream_count));
         let visibility = Visibility::for_caller(&caller, request.include_client_references);
@@ -126,7 +127,7 @@ impl Service {
         let (revision, start_time) = (self.select_revision(&request).await?, Instant::now());
         let is_shared = request.minimum_revision.is_some();
         let paced_slot_count = count_paced_slots(&slots);
-        let mut header = v1::SnapshotChunk { revision: revision.0, ..Default::default() };
+        let mut writer = ChunkWriter::new(revision, encoding, visibility, filter);
         let service = self.clone();
         let mut ranges = stream::iter(list_ranges(slots.clone(), self.snapshots.range_offset))
             .map(move |range| service.clone().read_range(revision, range, is_shared))
@@ -138,29 +139,30 @@ impl Service {
                 let (slot_count, chunks) = range?;
                 let chunk_count = chunks.len();
                 for (index, chunk) in chunks.into_iter().enumerate() {
-                    let slot_position = header.completed_slot_count + slot_count * index as u32 / chunk_count as u32;
+                    let slot_position = writer.completed_slot_count + slot_count * index as u32 / chunk_count as u32;
                     let deadline = start_time + MAX_PACED_DURATION * slot_position / paced_slot_count;
-                    let byte_count = chunk.columns.len();
-                    let (chunk, encoding_time) = match &filter {
-                        Some(filter) => measure_step(|| filter.filter_chunk(&chunk)),
-                        None => (chunk, Duration::ZERO),
-                    };
+                    let input_byte_count = chunk.columns.len();
+                    let ((), encoding_time) = measure_step(|| writer.push_chunk(chunk, chunk_count));
+                    let output = self.take_snapshot_output(&mut writer);
+                    let byte_count = input_byte_count.max(output.iter().map(Bytes::len).sum());
                     self.background.pace_stream(byte_count, encoding_time, deadline).await;
-                    // One empty chunk per range reports the progress.
-                    if chunk.offer_count == 0 && index > 0 {
-                        continue;
+                    for bytes in output {
+                        yield bytes;
                     }
-                    header.offer_count = chunk.offer_count;
-                    self.metrics.snapshot_offer_count.inc_by(chunk.offer_count.into());
-                    let columns = visibility.select_columns(chunk);
-                    yield encode_chunk_prefix(&header, columns.len());
-                    yield columns;
                 }
-                header.completed_slot_count += slot_count;
+                writer.completed_slot_count += slot_count;
             }
-            header.offer_count = 0;
-            yield encode_chunk_prefix(&header, 0);
+            writer.write_pending_offers();
+            for bytes in self.take_snapshot_output(&mut writer) {
+                yield bytes;
+            }
         })
+    }
+
+    fn take_snapshot_output(&self, writer: &mut ChunkWriter) -> Vec<Bytes> {
+        let (output, offer_count) = writer.take_output();
+        self.metrics.snapshot_offer_count.inc_by(offer_count);
+        output
     }
 
     /// Returns a committed revision.
@@ -216,12 +218,4 @@ impl Service {
             scan.cursor = cursor;
         }
     }
-}
-
-/// Encodes everything of a framed chunk but the content of `columns`, which is shared between downloads.
-fn encode_chunk_prefix(header: &v1::SnapshotChunk, columns_length: usize) -> Bytes {
-    let mut fields = header.encode_to_vec();
-    encode_key(COLUMNS_FIELD_NUMBER, WireType::LengthDelimited, &mut fields);
-    encode_varint(columns_length as u64, &mut fields);
-    [&encode_header(fields.len() + columns_length)[..], &fields].concat().into()
 }

@@ -2,7 +2,7 @@
 //! two encodings, which share their bytes when no offer has a reference.
 
 use bytes::Bytes;
-use folkring_api::columns::Encoder;
+use folkring_api::columns::compact::Encoder;
 use folkring_protocol::query::ColumnChunk;
 
 use crate::auth::Caller;
@@ -37,7 +37,7 @@ pub struct Encodings([Bytes; 2]);
 impl Encodings {
     /// Applies `wrap_columns` to each distinct encoding of the columns, and clears `encoder`.
     pub fn take_from(encoder: &mut Encoder, wrap_columns: impl Fn(Bytes) -> Bytes) -> Self {
-        let (columns, public_length) = encoder.take_columns();
+        let (columns, public_length) = encoder.take_block();
         let columns = Bytes::from(columns);
         let without_references = wrap_columns(columns.slice(..public_length));
         let with_references =

@@ -6,10 +6,10 @@
 
 use std::hint::black_box;
 
-use folkring_book::columns::Encoder;
 use folkring_book::{
     Good, MemberId, OfferId, OfferIdentity, OfferStatus, RequestKey, Revision, SLOT_COUNT, Slot, Want,
 };
+use folkring_compact::Encoder;
 use folkring_gateway::StaleFilter;
 use folkring_wire::Settings;
 use folkring_wire::batch::{
@@ -136,6 +136,6 @@ fn main() {
     let encoder = &mut Encoder::default();
     measure_stage("decoding and feed frames", &batches, |batch| {
         batch.visit_transactions(|transaction| transaction.encode_changes(encoder));
-        black_box(encoder.take_columns());
+        black_box(encoder.take_block());
     });
 }

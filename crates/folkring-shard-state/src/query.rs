@@ -1,8 +1,8 @@
 //! Executes one query at a retained revision.
 
-use folkring_book::columns::Encoder;
 use folkring_book::store::{OfferRecord, StoredOffer};
 use folkring_book::{OfferId, Revision, Slot};
+use folkring_compact::{Encoder, MAX_ROW_COUNT};
 use folkring_history::decoding::decode_closed_offer;
 use folkring_history::keys::build_closed_offer_key;
 use folkring_history::listing::{read_all_fills, read_receipts};
@@ -179,12 +179,13 @@ impl ShardState {
                 QueryPlan::Reply(ShardReply::Scan { items: ScanItems::Offers(offers), next_cursor })
             }
             ScanTable::OfferColumns => {
-                let mut encoder = Encoder::default();
+                // An offer has a row and one per want, and the last offer can exceed the step.
+                let (mut encoder, step_count) = (Encoder::default(), step_count.min(MAX_ROW_COUNT / 4));
                 let next_cursor = self.visit_open_offers(revision, &scan, step_count, |offer| {
                     encoder.push_offer(&offer.into_offer());
                 });
                 let offer_count = encoder.count_entries() as u32;
-                let (columns, public_length) = encoder.take_columns();
+                let (columns, public_length) = encoder.take_block();
                 let chunk = (offer_count > 0).then(|| ColumnChunk {
                     offer_count,
                     columns: columns.into(),

@@ -110,7 +110,7 @@ pub enum ScanItems {
     OfferColumns(Vec<ColumnChunk>),
 }
 
-/// Offers as `folkring_book::columns` encodes them. Gateways forward the bytes unchanged.
+/// Offers as `folkring_compact` encodes them. Gateways forward the bytes unchanged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ColumnChunk {
     pub offer_count: u32,

@@ -4,29 +4,35 @@ use std::io::Write;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use folkring_api::columns::{Encoder, decode_changes};
+use folkring_api::columns::compact::{Encoder, MAX_ROW_COUNT};
 use folkring_api::{ChangeEvent, v1};
 use folkring_book::{OfferChange, Revision, UnixMillis};
 use folkring_protocol::batch::{CommittedBatch, Transaction};
 use prost::Message;
 
 use crate::error::ApiError;
+use crate::feed::encoding::{Encoding, decode_block};
 use crate::goods_filter::GoodsFilter;
 use crate::grpc_framing::{HEADER_BYTES, encode_message};
 use crate::visibility::{Encodings, Visibility};
 
 /// Keeps a frame below the 4 MiB that gRPC clients accept by default.
 const MAX_FRAME_ROW_COUNT: usize = 8192;
-/// The same for a frame whose encoding is deferred, measured in the log's encoding.
-const MAX_DEFERRED_BYTES: usize = 1 << 20;
+/// The same for a frame whose encoding is deferred, measured in the log's encoding. There a row takes at least two bytes.
+const MAX_DEFERRED_BYTES: usize = 2 * MAX_ROW_COUNT;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum FeedFormat {
-    Grpc,
+    Grpc(Encoding),
     ServerSentEvents,
 }
 
-/// Framed `FeedFrame` messages.
+impl FeedFormat {
+    /// The format in which frames are kept.
+    pub const COMPACT: Self = Self::Grpc(Encoding::Compact);
+}
+
+/// Framed `FeedFrame` messages in the compact encoding.
 enum Messages {
     Encoded(Encodings),
     Deferred(Box<(CommittedBatch, OnceLock<Encodings>)>),
@@ -67,8 +73,8 @@ impl Frame {
 
     pub fn encode(&self, format: FeedFormat, visibility: Visibility) -> Bytes {
         match format {
-            FeedFormat::Grpc => self.get_message(visibility),
-            FeedFormat::ServerSentEvents => self.encode_events(visibility, true),
+            FeedFormat::COMPACT => self.get_message(visibility),
+            _ => self.convert(format, visibility, None),
         }
     }
 
@@ -85,41 +91,42 @@ impl Frame {
     pub fn decode_changes(&self, visibility: Visibility) -> (UnixMillis, Vec<OfferChange>) {
         let message = v1::FeedFrame::decode(self.get_message(visibility).slice(HEADER_BYTES..))
             .expect("the builder encoded it");
-        (message.committed_at_ms, decode_changes(&message.columns).expect("the builder encoded it"))
+        (message.committed_at_ms, decode_block(&message.columns))
     }
 
     /// Returns the part after `revision`, for a subscriber that starts inside this frame.
     pub fn split_after(&self, revision: Revision) -> Self {
-        self.select_changes(revision, |change| get_version(change) > revision)
-    }
-
-    /// Like [`Self::encode`], but without the changes that `filter` excludes, and without events that this empties.
-    pub fn encode_filtered(&self, format: FeedFormat, visibility: Visibility, filter: &GoodsFilter) -> Bytes {
-        let frame = self.select_changes(self.after_revision, |change| filter.includes_change(change));
-        match format {
-            FeedFormat::Grpc => frame.get_message(visibility),
-            FeedFormat::ServerSentEvents => frame.encode_events(visibility, false),
-        }
-    }
-
-    /// Returns a frame that starts after `revision`.
-    fn select_changes(&self, revision: Revision, is_selected: impl Fn(&OfferChange) -> bool) -> Self {
         let (committed_at_ms, changes) = self.decode_changes(Visibility::WithReferences);
         let mut builder = FrameBuilder {
             last_revision: self.last_revision,
             committed_at_ms,
             ..FrameBuilder::new(revision)
         };
-        changes
-            .iter()
-            .filter(|change| is_selected(change))
-            .for_each(|change| builder.encoder.push_change(change));
+        let later_changes = changes.iter().filter(|change| get_version(change) > revision);
+        later_changes.for_each(|change| builder.encoder.push_change(change));
         builder.take_frame()
     }
 
+    /// Decodes the frame and encodes it in `format`. A `filter` also omits the events that it empties.
+    pub fn convert(&self, format: FeedFormat, visibility: Visibility, filter: Option<&GoodsFilter>) -> Bytes {
+        let (committed_at_ms, mut changes) = self.decode_changes(visibility);
+        if let Some(filter) = filter {
+            changes.retain(|change| filter.includes_change(change));
+        }
+        match format {
+            FeedFormat::Grpc(encoding) => encode_message(&v1::FeedFrame {
+                after_revision: self.after_revision.0,
+                last_revision: self.last_revision.0,
+                change_count: changes.len() as u32,
+                columns: encoding.encode_changes(&changes),
+                committed_at_ms,
+            }),
+            FeedFormat::ServerSentEvents => self.encode_events(&changes, filter.is_none()),
+        }
+    }
+
     /// Encodes one event per transaction, or a progress event if the frame has none. The last event is always included.
-    fn encode_events(&self, visibility: Visibility, includes_empty_events: bool) -> Bytes {
-        let (_, changes) = self.decode_changes(visibility);
+    fn encode_events(&self, changes: &[OfferChange], includes_empty_events: bool) -> Bytes {
         let mut text = Vec::with_capacity(64 + 256 * changes.len());
         let mut changes = changes.iter().peekable();
         for revision in self.after_revision.next().min(self.last_revision).0..=self.last_revision.0 {

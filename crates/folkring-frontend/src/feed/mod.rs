@@ -6,7 +6,8 @@
 //! dropped that position too.
 
 mod activity;
-mod event_cache;
+mod conversion_cache;
+pub mod encoding;
 mod fan_out;
 mod frame;
 mod frame_interval;
@@ -41,7 +42,7 @@ pub enum LogEvent {
 pub struct Feed {
     ring: watch::Sender<ring::Ring>,
     fan_out: fan_out::FanOut,
-    event_cache: Mutex<event_cache::EventCache>,
+    conversion_cache: Mutex<conversion_cache::ConversionCache>,
     /// The frames that current subscribers have taken since the last one was published.
     write_count: AtomicU32,
     log_read_permits: Semaphore,
@@ -53,7 +54,7 @@ impl Default for Feed {
         Self {
             ring: watch::Sender::default(),
             fan_out: fan_out::FanOut::default(),
-            event_cache: Mutex::default(),
+            conversion_cache: Mutex::default(),
             write_count: AtomicU32::new(0),
             log_read_permits: Semaphore::new(MAX_CONCURRENT_LOG_READS),
             recent_loops: Mutex::default(),

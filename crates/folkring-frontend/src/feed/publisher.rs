@@ -124,7 +124,7 @@ impl Publisher<'_> {
 
     fn publish_frame(&mut self) {
         let frame = self.builder.take_frame();
-        let byte_count = frame.encode(FeedFormat::Grpc, Visibility::WithoutReferences).len();
+        let byte_count = frame.encode(FeedFormat::COMPACT, Visibility::WithoutReferences).len();
         self.service.metrics.feed_byte_count.inc_by(byte_count as u64);
         self.append_frame(frame);
     }

@@ -69,15 +69,15 @@ impl Service {
         let reported_position = caller.fleet.track_feed_position(subscription.position);
         Ok(try_stream! {
             let _guards = guards;
-            if format == FeedFormat::Grpc {
+            if format != FeedFormat::ServerSentEvents {
                 yield subscription.create_progress_frame().encode(format, visibility);
             }
             loop {
                 let frame = subscription.read_frame().await?;
                 let encode_frame = || match (&filter, format) {
-                    (Some(filter), _) => frame.encode_filtered(format, visibility, filter),
-                    (None, FeedFormat::Grpc) => frame.encode(format, visibility),
-                    (None, _) => self.feed.event_cache.lock().get_or_encode(&frame, visibility),
+                    (Some(_), _) => frame.convert(format, visibility, filter.as_ref()),
+                    (None, FeedFormat::COMPACT) => frame.encode(format, visibility),
+                    (None, _) => self.feed.conversion_cache.lock().get_or_encode(&frame, format, visibility),
                 };
                 let bytes = subscription.pace_frame(encode_frame).await;
                 self.authenticator.check_validity(&caller)?;
@@ -102,7 +102,7 @@ impl Subscription {
         let ring = service.feed.ring.subscribe();
         let heartbeat_count = ring.borrow().heartbeat_count;
         // gRPC clients switch to another gateway. An event source can only wait for this one.
-        let max_disconnected_heartbeat_count = if format == FeedFormat::Grpc { 1 } else { 15 };
+        let max_disconnected_heartbeat_count = if format == FeedFormat::ServerSentEvents { 15 } else { 1 };
         let mut subscription = Self {
             service,
             caller,

@@ -1,8 +1,7 @@
 //! Compares the results of scans, receipt lists and proposal lookups with the committed log.
 
-use folkring_book::{
-    Effect, MemberFill, MemberId, Offer, OfferStatus, RequestId, Revision, WriteResult, columns::Encoder,
-};
+use folkring_book::{Effect, MemberFill, MemberId, Offer, OfferStatus, RequestId, Revision, WriteResult};
+use folkring_compact::Encoder;
 use folkring_protocol::{
     gateway::{ReadRequest, ReadResponse},
     query::{Order, ScanItems, ScanTable},
@@ -128,7 +127,7 @@ fn verify_scan(
                     .for_each(|offer| encoder.push_offer(offer));
                 assert_eq!(
                     chunk.columns,
-                    encoder.take_columns().0,
+                    encoder.take_block().0,
                     "a chunk of read {read_id} differs from the log"
                 );
             }

@@ -1,9 +1,9 @@
 //! Reads the format of [`super::encoding`]. Every gateway decodes the whole log.
 
-use folkring_book::columns::Encoder;
 use folkring_book::store::take_want;
 use folkring_book::varint::take_varint_if;
 use folkring_book::{Good, MemberId, Offer, OfferId, OfferIdentity, OfferStatus, Revision, Slot, Wants};
+use folkring_compact::Encoder;
 use smallvec::SmallVec;
 
 use super::encoding::{

@@ -1,5 +1,5 @@
-use folkring_book::columns::Encoder;
 use folkring_book::{OfferIdentity, RejectionCause, SLOT_COUNT, Want};
+use folkring_compact::Encoder;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -159,9 +159,9 @@ fn feed_columns_equal_those_of_the_offer_changes() {
             .iter()
             .flat_map(Transaction::list_offer_changes)
             .for_each(|change| encoder.push_change(&change));
-        let expected = encoder.take_columns();
+        let expected = encoder.take_block();
         transactions.iter().for_each(|transaction| transaction.encode_changes(encoder));
-        assert_eq!(encoder.take_columns(), expected);
+        assert_eq!(encoder.take_block(), expected);
     });
 }
 

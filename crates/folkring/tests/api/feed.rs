@@ -1,9 +1,25 @@
 //! Server-sent events.
 
+mod encodings;
+
+use folkring_api::v1;
+use folkring_book::limits::MAX_QUANTITY;
 use folkring_deployment::local::Fault;
+use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::support::*;
+
+/// Each has about 20 bytes in every encoding, because random values do not compress.
+pub fn draw_large_wants(seed: u64, want_count: usize) -> Vec<v1::Want> {
+    let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+    let draw_want = |_| v1::Want {
+        good: random.random_range(2..=u32::MAX),
+        limit_give: random.random_range(1..=MAX_QUANTITY),
+        limit_receive: random.random_range(1..=MAX_QUANTITY),
+    };
+    (0..want_count).map(draw_want).collect()
+}
 
 /// Returns the events of (`after_revision`, `last_revision`], and asserts that none is missing.
 fn collect_transactions(api: &Api, after_revision: u64, last_revision: u64) -> Vec<Value> {
@@ -71,13 +87,12 @@ fn ends_stalled_feed_with_error_after_retention() {
     ]);
     let api = Api::for_gateway(&cluster, 0);
     let stalled_events = api.follow_changes(0);
-    // Each edit repeats these 23 KB in the feed, so the edits together exceed the gateway's ring.
-    let want = json!({ "good": u32::MAX, "limit_give": i64::MAX, "limit_receive": i64::MAX });
+    // Each edit repeats 20 KB of wants in the feed, so the edits together exceed the gateway's ring.
     std::thread::scope(|scope| {
-        for _ in 0..32 {
-            scope.spawn(|| {
-                let api = api.with_token(&api.token);
-                let offer = api.post_offer(json!({ "wants": vec![&want; 1024] }));
+        for seed in 0..36 {
+            let api = api.with_token(&api.token);
+            scope.spawn(move || {
+                let offer = api.post_offer(json!({ "wants": draw_large_wants(seed, 1024) }));
                 for quantity in 1..80 {
                     api.change_offer(&offer, "edit", json!({ "quantity": quantity })).expect_success();
                 }

@@ -13,6 +13,7 @@ use folkring_client::{BookUpdate, Client, ClientOptions};
 use folkring_deployment::local::LocalCluster;
 use serde_json::json;
 
+use crate::feed::draw_large_wants;
 use crate::support::*;
 
 /// One direction of a link, which all connections of a client share.
@@ -85,8 +86,11 @@ async fn connect_directly(cluster: &LocalCluster) -> Client {
 /// Each offer has about 2 kB.
 async fn post_large_offers(client: &Client, offer_count: u64) -> Vec<v1::WriteResult> {
     let post_offer = |index| {
-        let limit = (1 << 60) + index;
-        let wants = (2..102).map(|good| Want { good: Good(good), limit_give: limit, limit_receive: limit });
+        let wants = draw_large_wants(index, 100).into_iter().map(|want| Want {
+            good: Good(want.good),
+            limit_give: want.limit_give,
+            limit_receive: want.limit_receive,
+        });
         let terms = OfferTerms {
             member_id: MemberId(index),
             quantity: 9,
@@ -110,9 +114,7 @@ async fn batch_commits_although_its_transfer_outlasts_the_request_timeout() {
 async fn feed_delivers_a_frame_whose_transfer_outlasts_the_silence_timeout() {
     let cluster = start_cluster(&["revision_retention_ms=3600000"]);
     // The frame has about 20 kB, and takes 5 s.
-    let build_want =
-        |good: i64| json!({ "good": good, "limit_give": i64::MAX - good, "limit_receive": i64::MAX - good });
-    Api::for_gateway(&cluster, 0).post_offer(json!({ "wants": Vec::from_iter((2..1026).map(build_want)) }));
+    Api::for_gateway(&cluster, 0).post_offer(json!({ "wants": draw_large_wants(0, 1024) }));
     let mut feed = connect_over_slow_link(&cluster, 32, 15_000_000).await.follow_feed(Some(0));
     let mut change_count = 0;
     while change_count == 0 {
