@@ -41,9 +41,8 @@ def read_process_times(pid: int) -> Sample:
 def read_host_sample(data_directory: Path) -> Sample:
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
     lines = (line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
-    interfaces = [[int(field) for field in fields.split()] for name, fields in lines if name.strip() != "lo"]
-    # A tunnel and the interface below it count the same traffic.
-    traffic = max(interfaces, key=lambda counts: counts[0] + counts[8], default=[0] * 16)
+    interfaces = {name.strip(): [int(field) for field in fields.split()] for name, fields in lines}
+    del interfaces["lo"]
     memory_kib = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
     device = data_directory.stat().st_dev
     disks = (line.split() for line in Path("/proc/diskstats").read_text().splitlines())
@@ -53,8 +52,8 @@ def read_host_sample(data_directory: Path) -> Sample:
         "idle_ticks": ticks[3] + ticks[4],
         "stolen_ticks": ticks[7],
         "disk_s": sum(int(disk[12]) / 1e3 for disk in disks if os.makedev(*map(int, disk[:2])) == device),
-        "packets": traffic[1] + traffic[9],
-        "bytes": traffic[0] + traffic[8],
+        **{f"packets {name}": counts[1] + counts[9] for name, counts in interfaces.items()},
+        **{f"bytes {name}": counts[0] + counts[8] for name, counts in interfaces.items()},
         "memory_mib": (int(memory_kib["MemTotal:"]) - int(memory_kib["MemAvailable:"])) >> 10,
         "disk_mib": shutil.disk_usage(data_directory).used >> 20,
     }
@@ -97,9 +96,14 @@ def summarize_load(samples: list[Sample], start_s: float, end_s: float) -> dict[
     measured = [sample for sample in samples if start_s - 1 <= sample["time_s"] <= end_s + 1]
     if len(measured) < 2:
         return None
-    increase = {name: value - measured[0][name] for name, value in measured[-1].items()}
+    increase = {name: value - measured[0].get(name, 0) for name, value in measured[-1].items()}
     user, system, stolen, idle = (
         100 * increase[f"{name}_ticks"] / increase["ticks"] for name in ("user", "system", "stolen", "idle")
+    )
+    # A tunnel and the interface below it count the same traffic.
+    packet_count, byte_count = (
+        max((value for name, value in increase.items() if name.startswith(prefix)), default=0)
+        for prefix in ("packets ", "bytes ")
     )
     return {
         "compute %": user,
@@ -109,8 +113,8 @@ def summarize_load(samples: list[Sample], start_s: float, end_s: float) -> dict[
         "idle %": idle,
         "run queue %": 100 * increase["run_queue_s"] / increase["time_s"],
         "disk %": 100 * increase["disk_s"] / increase["time_s"],
-        "packets/s": increase["packets"] / increase["time_s"],
-        "MB/s": increase["bytes"] / increase["time_s"] / 1e6,
+        "packets/s": packet_count / increase["time_s"],
+        "MB/s": byte_count / increase["time_s"] / 1e6,
         "memory MiB": max(sample["memory_mib"] for sample in measured),
         "disk MiB": max(sample["disk_mib"] for sample in measured),
     }
