@@ -22,6 +22,8 @@ pub struct ClusterMachines {
     fault_socket: Option<PathBuf>,
     /// The latest observation. A status query waits for dead nodes, which would delay a fault.
     observation: Mutex<Option<(ClusterStatus, Vec<NodeSample>)>>,
+    /// The samples before those. Roles move, so the busiest node is the one that has used the most CPU time since.
+    earlier_samples: Mutex<Vec<NodeSample>>,
     destroyed_machine_ids: Mutex<BTreeSet<u32>>,
 }
 
@@ -34,6 +36,7 @@ impl ClusterMachines {
             local,
             fault_socket: None,
             observation: Mutex::default(),
+            earlier_samples: Mutex::default(),
             destroyed_machine_ids: Mutex::default(),
         })
     }
@@ -91,7 +94,11 @@ impl ClusterMachines {
 impl Servers for ClusterMachines {
     fn sample_nodes(&self) -> Result<Vec<NodeSample>> {
         let observation = self.observe_nodes()?;
-        Ok(self.observation.lock().insert(observation).1.clone())
+        let samples = observation.1.clone();
+        if let Some((_, previous_samples)) = self.observation.lock().replace(observation) {
+            *self.earlier_samples.lock() = previous_samples;
+        }
+        Ok(samples)
     }
 
     fn is_single_host(&self) -> bool {
@@ -108,7 +115,8 @@ impl Servers for ClusterMachines {
     fn select_targets(&self, fault: &Fault, random_value: u64) -> Result<FaultTargets> {
         // Several hosts are sampled so rarely that the roles may have moved.
         let observation = self.observation.lock().clone().filter(|_| self.is_single_host());
-        let (mut status, samples) = observation.map_or_else(|| self.observe_nodes(), Ok)?;
+        let (mut status, mut samples) = observation.map_or_else(|| self.observe_nodes(), Ok)?;
+        subtract_cpu_times(&mut samples, &self.earlier_samples.lock());
         status.machines.retain(|machine| !self.destroyed_machine_ids.lock().contains(&machine.machine_id));
         ensure!(!status.machines.is_empty(), "every machine has been destroyed");
         let machines = select_machines(&status.machines, &samples, fault.target, random_value);
@@ -154,6 +162,15 @@ impl Servers for ClusterMachines {
     }
 }
 
+/// A node that has restarted since `earlier_samples` keeps its time.
+fn subtract_cpu_times(samples: &mut [NodeSample], earlier_samples: &[NodeSample]) {
+    for sample in samples {
+        let earlier = earlier_samples.iter().find(|earlier| earlier.node_id == sample.node_id);
+        sample.cpu_s -=
+            earlier.map(|earlier| earlier.cpu_s).filter(|&cpu_s| cpu_s <= sample.cpu_s).unwrap_or(0.0);
+    }
+}
+
 fn select_machines<'a>(
     machines: &'a [MachineStatus],
     samples: &[NodeSample],
@@ -161,13 +178,8 @@ fn select_machines<'a>(
     random_value: u64,
 ) -> Vec<&'a MachineStatus> {
     let sum_cpu_ms = |machine: &MachineStatus, role: Option<&str>| -> u64 {
-        // A standby proxy can have used more CPU time than its successor, but its fault affects no write.
-        let is_standby = |node_id| {
-            machine.nodes.iter().any(|node| u64::from(node.node_id) == node_id && node.job == "standby proxy")
-        };
         let nodes = samples.iter().filter(|node| {
-            node.machine_id == machine.machine_id
-                && role.is_none_or(|role| role == node.role && !is_standby(node.node_id))
+            node.machine_id == machine.machine_id && role.is_none_or(|role| role == node.role)
         });
         nodes.map(|node| 1 + (node.cpu_s * 1e3) as u64).sum()
     };
@@ -197,5 +209,27 @@ fn select_machines<'a>(
             .take((machines.len() / 3).max(1))
             .collect(),
         FaultTarget::All => machines.iter().collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busiest_proxy_is_the_one_that_is_busy_now() {
+        let machines = [0, 1].map(|machine_id| MachineStatus { machine_id, ..MachineStatus::default() });
+        let create_samples = |cpu_times_s: [f64; 2]| {
+            [0, 1].map(|machine_id| NodeSample {
+                node_id: machine_id.into(),
+                machine_id,
+                role: "proxy".into(),
+                cpu_s: cpu_times_s[machine_id as usize],
+                ..NodeSample::default()
+            })
+        };
+        let mut samples = create_samples([50.1, 11.0]);
+        subtract_cpu_times(&mut samples, &create_samples([50.0, 10.0]));
+        assert_eq!(select_machines(&machines, &samples, FaultTarget::BusiestProxy, 0)[0].machine_id, 1);
     }
 }
