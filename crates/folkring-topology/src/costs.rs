@@ -19,9 +19,13 @@ const CPU_S_PER_MEGABYTE: f64 = 6e-3;
 const LOG_MEGABYTES_PER_S: f64 = 2.0;
 /// The projections of the log for proxies and for gateways.
 const CACHE_MEGABYTES_PER_S: f64 = 1.2;
-const FEED_MEGABYTES_PER_S: f64 = 1.1;
+const GATEWAY_MEGABYTES_PER_S: f64 = 1.1;
+/// What one subscriber receives in the compact encoding.
+const FEED_MEGABYTES_PER_S: f64 = 0.5;
 /// In cores: applying the log to a stale filter or to a cache.
 const FOLLOWING_LOAD: f64 = 0.01;
+/// In cores: encoding the feed.
+const ENCODING_LOAD: f64 = 0.005;
 /// Above scale 1, the clients' messages grow in size rather than in number.
 const CLIENT_MESSAGES_PER_S: f64 = 16_000.0;
 const FEED_FRAMES_PER_S: f64 = 40.0;
@@ -130,7 +134,7 @@ impl Costs {
         let client_packets = Work::from_packets(2.0 * self.client_messages_per_s);
         Job {
             repeated: self.compute_tick_work(3)
-                + self.compute_stream_work(FEED_MEGABYTES_PER_S, FOLLOWING_LOAD),
+                + self.compute_stream_work(GATEWAY_MEGABYTES_PER_S, FOLLOWING_LOAD),
             divided: client_packets + self.compute_data_work(19.0, 0.3),
         }
     }
@@ -139,7 +143,7 @@ impl Costs {
         let feed =
             Work::from_packets(2.0 * FEED_FRAMES_PER_S) + self.compute_data_work(FEED_MEGABYTES_PER_S, 0.0);
         Job {
-            repeated: self.compute_stream_work(FEED_MEGABYTES_PER_S, FOLLOWING_LOAD),
+            repeated: self.compute_stream_work(GATEWAY_MEGABYTES_PER_S, FOLLOWING_LOAD + ENCODING_LOAD),
             divided: feed * self.feed_count,
         }
     }
@@ -186,7 +190,7 @@ impl Costs {
 
     /// The children that a zone relay and a feed relay with `budget` can serve.
     pub fn compute_fan_outs(&self, budget: f64) -> [usize; 2] {
-        [CACHE_MEGABYTES_PER_S, FEED_MEGABYTES_PER_S].map(|megabytes_per_s| {
+        [CACHE_MEGABYTES_PER_S, GATEWAY_MEGABYTES_PER_S].map(|megabytes_per_s| {
             let stream_count = budget / self.compute_stream_work(megabytes_per_s, 0.0).get_utilization();
             (stream_count as usize).saturating_sub(1).max(2)
         })
