@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use folkring_api::MAX_PAGE_SIZE;
-use folkring_api::v1::{self, Reason};
+use folkring_api::v1;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::time::Instant;
 
-use crate::{Client, Error, Result};
+use crate::{Client, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PAGE_SIZE: u32 = MAX_PAGE_SIZE as u32;
@@ -60,9 +59,6 @@ impl<T> Follower<T> {
     /// Waits until the position advances and returns the entries that it passed, possibly none.
     /// Cancellation or an error leaves the position unchanged.
     pub async fn next_page(&mut self) -> Result<Vec<T>> {
-        let timeout = Duration::from_micros(self.client.pool.policy.request_timeout_us);
-        // A commit revision, and the time by which the pages must have passed `position` if it is later.
-        let (mut commit_revision, mut deadline) = (0, Instant::now());
         loop {
             match (self.read_page)(&self.client, self.position).await {
                 Ok((entries, last_revision)) if last_revision > self.position => {
@@ -71,15 +67,6 @@ impl<T> Follower<T> {
                 }
                 Err(error) if !(self.waits_during_outage && error.is_outage()) => return Err(error),
                 _ => tokio::time::sleep(POLL_INTERVAL).await,
-            }
-            // The pages of release 0.2.0 stop advancing without an error while a shard has no majority.
-            if !self.waits_during_outage && Instant::now() >= deadline {
-                if commit_revision > self.position {
-                    let message = format!("revision {commit_revision} was not durable within {timeout:.1?}");
-                    return Err(Error::new(Reason::Unavailable, message));
-                }
-                commit_revision = self.client.get_revision().await?;
-                deadline = Instant::now() + timeout;
             }
         }
     }

@@ -233,7 +233,7 @@ impl ClusterDirectory {
         config.token_public_keys = vec![token_keys.public_key];
         // An interrupted attempt may have left a map with another `cluster_id`.
         SavedMap::remove_files(&bundle.path)?;
-        SavedMap { cluster_id: config.cluster_id, map: Arc::new(map) }.write_to_bundle(&bundle.path)?;
+        SavedMap { cluster_id: config.cluster_id, map: Arc::new(map) }.write_if_newer(&bundle.path)?;
         // The cluster exists from this write on.
         bundle.write_config(&config)
     }

@@ -8,7 +8,7 @@ use folkring_host::machine::Machine;
 
 use crate::directory::ClusterDirectory;
 
-pub(crate) const HOST_UPGRADE_STEPS: &str = "if the hosts run release 0.1.0 or 0.2.0, whose nodes do not answer this release, upgrade \
+pub(crate) const HOST_UPGRADE_STEPS: &str = "if the hosts run an earlier release, whose nodes do not answer this one, upgrade \
     them together: 1. install the new binary on every host; 2. stop `folkring machine` on every host; 3. start it on every host";
 
 /// Fails if a machine that runs from `directory` has another wire version.

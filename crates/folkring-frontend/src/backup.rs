@@ -6,7 +6,7 @@ use folkring_protocol::codec::encode_value;
 use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_protocol::map::{TimeFloors, TimeRewinds};
 use folkring_protocol::query::{Scan, ScanItems, ScanTable};
-use folkring_protocol::shard::backup::{BackupPage, BackupRequest, BackupStart, wrap_chunk_in_format_2};
+use folkring_protocol::shard::backup::{BackupPage, BackupRequest, BackupStart};
 
 use crate::Service;
 use crate::auth::Caller;
@@ -20,9 +20,12 @@ impl Service {
         request: v1::ReadBackupRequest,
     ) -> ApiResult<v1::BackupData> {
         caller.check_admin_access()?;
-        let (request, format_version) = postcard::take_from_bytes(&request.request).map_err(|error| {
-            ApiError::invalid_argument(format!("request is not a backup request of this release: {error}"))
-        })?;
+        let (request, _format_version): (_, u8) =
+            postcard::from_bytes(&request.request).map_err(|error| {
+                ApiError::invalid_argument(format!(
+                    "request is not a backup request of this release: {error}"
+                ))
+            })?;
         let data = match request {
             BackupRequest::Start => {
                 let revision = self.read_revision().await?;
@@ -32,10 +35,7 @@ impl Service {
             BackupRequest::Page { revision, cursor, end_slot, limit } => {
                 let scan = Scan { table: ScanTable::Backup, cursor, end_slot, limit };
                 let request = ReadRequest::Scan { scan, revision: Some(revision) };
-                read_core!(let ReadResponse::Scan { items: ScanItems::Backup(mut chunks), next_cursor, .. } = self, request);
-                if format_version.is_empty() {
-                    chunks.iter_mut().for_each(|(_, chunk)| *chunk = wrap_chunk_in_format_2(chunk));
-                }
+                read_core!(let ReadResponse::Scan { items: ScanItems::Backup(chunks), next_cursor, .. } = self, request);
                 encode_value(&BackupPage { chunks, next_cursor })
             }
             BackupRequest::Log { after_revision } => {

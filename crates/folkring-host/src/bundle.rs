@@ -3,7 +3,6 @@
 //! ```text
 //! cluster.json    identity, settings and the public keys of tokens
 //! map-3           a cluster map from which a machine finds its peers; it may be outdated
-//! map             its gateways, for the client commands of release 0.1.0
 //! ca.pem          the trusted certificate authorities
 //! machine-N.pem   the certificate and key of machine N
 //! ```
@@ -49,7 +48,7 @@ pub struct ClusterConfig {
     /// default because it copies every write; turn it on for fault tests. See `journal/local-faults.md`.
     pub fault_injection: bool,
     /// The directory or `s3://BUCKET/PREFIX` to which shards move their history.
-    /// It is stored among the `settings`, because the client commands of release 0.1.0 refuse any other unknown field.
+    /// The file stores it among the `settings`.
     #[serde(skip)]
     pub archive: Option<String>,
 }

@@ -145,7 +145,7 @@ impl Operator {
         self.map = newest.clone();
         // The bundle's map is only a hint for the next command, and the bundle may be read-only.
         let _ =
-            SavedMap { cluster_id: self.config.cluster_id, map: newest }.write_to_bundle(&self.bundle.path);
+            SavedMap { cluster_id: self.config.cluster_id, map: newest }.write_if_newer(&self.bundle.path);
         Ok(true)
     }
 

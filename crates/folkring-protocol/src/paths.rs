@@ -17,7 +17,6 @@ pub mod shard {
     pub use folkring_shard::{Shard, ShardMessage};
 
     pub mod backup {
-        pub use folkring_shard_state::export::wrap_chunk_in_format_2;
         pub use folkring_wire::backup::{BACKUP_FORMAT_VERSION, BackupPage, BackupRequest, BackupStart};
     }
 

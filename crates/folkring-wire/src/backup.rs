@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::query::ScanCursor;
 
-/// Follows each [`BackupRequest`]. Release 0.1.0 sends none, and its gateways ignore it.
+/// Follows each [`BackupRequest`]. A gateway refuses a request without it.
 pub const BACKUP_FORMAT_VERSION: u8 = 3;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

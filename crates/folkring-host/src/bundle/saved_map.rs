@@ -1,16 +1,13 @@
 //! The cluster map in a bundle or a data directory, stored as one checksummed frame.
 //!
-//! Release 0.1.0 reads the file `map`. Its client commands must still find the gateways there, but its supervisor must not
-//! start nodes, which would mistake converted files for damaged ones. So the map is now in `map-3`, and `map` becomes a
-//! *gateway list*: a map of format 2 without any other node. In a data directory it names the nil cluster id, so that
-//! supervisor refuses the directory as another cluster's before it changes anything.
+//! Storage format 2 has the map in the file `map`, and later formats in `map-3`.
 
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use folkring_protocol::{ClusterMap, Role};
+use folkring_protocol::ClusterMap;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -19,9 +16,9 @@ use crate::transport::frame::{FrameWriter, decode_frames};
 
 const FILE_NAME: &str = "map-3";
 const FORMAT_2_FILE_NAME: &str = "map";
-/// The empty fields after `nodes` in a map of format 2, from `next_node_id` to `is_growth_pending`. With a `next_node_id` of
-/// 0, no supervisor takes a node that is absent from the list for a removed one.
-const FORMAT_2_EMPTY_FIELDS: [u8; 9] = [0; 9];
+/// Replaces a map of format 2, with the nil cluster id. A server of that format then refuses the directory as another
+/// cluster's, instead of mistaking the converted files for damaged ones and discarding them.
+const EMPTY_FORMAT_2_MAP: [u8; 14] = [0; 14];
 
 #[derive(Deserialize, Serialize)]
 pub struct SavedMap {
@@ -42,25 +39,16 @@ impl SavedMap {
 
     fn read_file(path: &Path) -> Result<Self> {
         let saved = read_frame(path)?;
-        ensure!(!saved.map.shards.is_empty(), "{} lists only gateways", path.display());
+        ensure!(!saved.map.shards.is_empty(), "{} has no shards", path.display());
         Ok(saved)
-    }
-
-    /// Stores this map unless the bundle in `directory` holds one that is as new. Returns whether it was stored.
-    pub fn write_to_bundle(&self, directory: &Path) -> Result<bool> {
-        self.write_files(directory, self.cluster_id)
-    }
-
-    /// Like [`Self::write_to_bundle`], for a machine's data directory.
-    pub fn write_if_newer(&self, data_directory: &Path) -> Result<bool> {
-        self.write_files(data_directory, Uuid::nil())
     }
 
     pub fn remove_files(directory: &Path) -> Result<()> {
         [FORMAT_2_FILE_NAME, FILE_NAME].iter().try_for_each(|name| remove_file(&directory.join(name)))
     }
 
-    fn write_files(&self, directory: &Path, format_2_cluster_id: Uuid) -> Result<bool> {
+    /// Stores this map unless `directory` holds one that is as new. Returns whether it was stored.
+    pub fn write_if_newer(&self, directory: &Path) -> Result<bool> {
         let format_2_path = directory.join(FORMAT_2_FILE_NAME);
         let is_newer = || {
             Self::read(directory).ok().is_none_or(|old| {
@@ -77,10 +65,9 @@ impl SavedMap {
             return Ok(false);
         }
         write_frame(&directory.join(FILE_NAME), self)?;
-        let (map, mut gateways) = (&self.map, self.map.nodes.clone());
-        gateways.retain(|_, spec| spec.role == Role::Gateway);
-        let fields = (map.version, map.epoch, map.is_local, &map.machines, gateways, FORMAT_2_EMPTY_FIELDS);
-        write_frame(&format_2_path, &(format_2_cluster_id, fields))?;
+        if Self::read_file(&format_2_path).is_ok() {
+            write_frame(&format_2_path, &(Uuid::nil(), EMPTY_FORMAT_2_MAP))?;
+        }
         Ok(true)
     }
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::local::{Fault, LocalCluster};
-use folkring_host::addresses::list_endpoints;
 use folkring_host::bundle::SavedMap;
 use folkring_host::files::read_json;
 use folkring_host::transport::frame::decode_frames;
@@ -99,7 +98,7 @@ fn install_map(directory: &ClusterDirectory, mut map: Arc<ClusterMap>, own_map: 
     }
     let (bundle, cluster_id) = (directory.get_bundle(), directory.read_config().unwrap().cluster_id);
     SavedMap::remove_files(&bundle.path).unwrap();
-    SavedMap { cluster_id, map }.write_to_bundle(&bundle.path).unwrap();
+    SavedMap { cluster_id, map }.write_if_newer(&bundle.path).unwrap();
 }
 
 /// Returns a stopped cluster with the fixture's state, but its own identity and ports.
@@ -221,21 +220,18 @@ fn repeated_power_loss_during_the_migration_loses_nothing() {
 }
 
 #[test]
-fn converted_map_file_lists_only_gateways_and_names_another_cluster_in_a_data_directory() {
+fn map_of_format_2_is_replaced_by_one_that_names_another_cluster() {
     let (_guard, fixture) = extract_fixture("cluster-0.1.0-clean-stop.tar.gz");
-    let (machine, config) = (fixture.get_machine(MachineId(0)), fixture.read_config().unwrap());
+    let machine = fixture.get_machine(MachineId(0));
     let saved = machine.read_map().unwrap();
-    for expected in [true, false] {
-        assert_eq!(saved.write_if_newer(&machine.data_directory).unwrap(), expected);
-        assert_eq!(saved.write_to_bundle(&machine.bundle.path).unwrap(), expected);
-    }
-    for (directory, is_own_cluster) in [(&machine.bundle.path, true), (&machine.data_directory, false)] {
+    for directory in [&machine.bundle.path, &machine.data_directory] {
+        assert!(saved.write_if_newer(directory).unwrap());
+        assert!(!saved.write_if_newer(directory).unwrap());
         assert_eq!(SavedMap::read(directory).unwrap().map, saved.map);
-        let mut lists = Vec::<SavedMap>::new();
-        decode_frames(&fs::read(directory.join("map")).unwrap(), |list| lists.push(list)).unwrap();
-        let [list] = &lists[..] else { panic!("the file has {} maps", lists.len()) };
-        assert_eq!(list_endpoints(&config, &list.map), list_endpoints(&config, &saved.map));
-        assert_eq!((list.map.nodes.len(), list.cluster_id == config.cluster_id), (3, is_own_cluster));
+        let mut cluster_ids = Vec::new();
+        let bytes = fs::read(directory.join("map")).unwrap();
+        decode_frames(&bytes, |old: SavedMap| cluster_ids.push(old.cluster_id)).unwrap();
+        assert!(matches!(cluster_ids[..], [cluster_id] if cluster_id.is_nil()));
     }
 }
 
