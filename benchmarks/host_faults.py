@@ -24,12 +24,15 @@ EMULATED_FAULTS = {
 
 class Machine:
     def __init__(self, binary: str, bundle: Path, host: str, base_port: int, data_directory: Path) -> None:
-        self.command = [binary, "machine", "--bundle", bundle, "--host", host]
-        self.command += ["--data-directory", data_directory]
+        self.command = [binary, "machine", "--bundle", str(bundle), "--host", host]
+        self.command += ["--data-directory", str(data_directory)]
         self.bundle, self.data_directory, self.base_port = bundle, data_directory, base_port
         self.supervisor: subprocess.Popen[bytes] | None = None
         self.has_rules = False
-        subprocess.run([*self.command, "--initialize"], check=True, stdout=subprocess.DEVNULL)
+
+    def initialize_disk(self) -> None:
+        if not json.loads(subprocess.check_output([*self.command, "--initialize", "--json"]))["initialized"]:
+            raise ValueError("a cluster with this bundle is already running")
 
     def start_supervisor(self) -> None:
         self.supervisor = subprocess.Popen(self.command, stdout=subprocess.DEVNULL, process_group=0)
@@ -45,8 +48,8 @@ class Machine:
         if self.supervisor:
             os.killpg(self.supervisor.pid, signal_number)
 
-    def start_fault(self, kind: str, magnitude: float, machine_id: int, hosts: list[str]) -> None:
-        """`hosts` have the same fault. In a partition they still reach each other."""
+    def start_fault(self, kind: str, magnitude: float, machine_ids: list[int], hosts: list[str]) -> None:
+        """The lists name all machines with this fault. In a partition they still reach each other."""
         if kind == "pause":
             self.send_signal(signal.SIGSTOP)
         elif kind in ("partition", "one_way_partition"):
@@ -69,7 +72,9 @@ class Machine:
         else:
             variant, field = EMULATED_FAULTS[kind]
             value = int(magnitude) if kind == "slow_disk" else magnitude
-            self.publish_emulated_faults({machine_id: {variant: {field: value}}})
+            self.publish_emulated_faults(
+                {machine_id: {variant: {field: value}} for machine_id in machine_ids}
+            )
 
     def end_fault(self) -> None:
         self.send_signal(signal.SIGCONT)

@@ -126,9 +126,10 @@ def summarize_roles(loads: list[Load]) -> list[Load]:
     for roles, group in groupby(sorted(loads), key=lambda load: load[0]):
         machines = [values for _, _, values in group]
         columns = {name: [values[name] for values in machines] for name in machines[0]}
-        summaries = {f"median of {len(machines)}": statistics.median, "maximum": max}
-        for label, summarize in list(summaries.items())[: len(machines)]:
-            rows.append((roles, label, {name: summarize(values) for name, values in columns.items()}))
+        medians = {name: statistics.median(values) for name, values in columns.items()}
+        rows.append((roles, f"median of {len(machines)}", medians))
+        if len(machines) > 1:
+            rows.append((roles, "maximum", {name: max(values) for name, values in columns.items()}))
     return rows
 
 

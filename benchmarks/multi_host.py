@@ -97,6 +97,7 @@ def run_server(arguments: argparse.Namespace, data_directory: Path, sampler: Loa
     handlers: dict[str, Callable[..., Any]] = {
         "ping": lambda: None,
         "syncs": lambda: measure_syncs_ms(data_directory),
+        "initialize": machine.initialize_disk,
         "start": machine.start_supervisor,
         "start_fault": machine.start_fault,
         "end_fault": machine.end_fault,
@@ -106,7 +107,16 @@ def run_server(arguments: argparse.Namespace, data_directory: Path, sampler: Loa
         join_run(arguments).serve_requests(handlers, "samples")
     finally:
         machine.stop_supervisor()
-    shutil.copytree(data_directory / "logs", arguments.output_directory / "logs", dirs_exist_ok=True)
+        if (data_directory / "logs").exists():
+            shutil.copytree(data_directory / "logs", arguments.output_directory / "logs", dirs_exist_ok=True)
+
+
+def send_requests(connections: dict[str, Connection], *request: Any) -> str:
+    """Lets the hosts work in parallel. Returns their errors."""
+    for connection in connections.values():
+        connection.send_value(request)
+    replies = {host: connection.receive_value() for host, connection in connections.items()}
+    return "; ".join(f"{host}: {error}" for host, error in replies.items() if error)
 
 
 def probe_servers(connections: list[Connection]) -> Probes:
@@ -127,16 +137,13 @@ def forward_faults(
     while True:
         with listener.accept()[0] as stream:
             request = Connection(stream).receive_value()
-            fault, targets = request["fault"], {id_: hosts[id_] for id_ in request["machine_ids"]}
-            for machine_id, host in targets.items():
-                parameters = fault and [fault["kind"], fault["magnitude"], machine_id, list(targets.values())]
-                connections[host].send_value(["start_fault", *parameters] if fault else ["end_fault"])
-            errors = [
-                f"{host}: {error}"
-                for host in targets.values()
-                if (error := connections[host].receive_value())
-            ]
-            stream.sendall("; ".join(errors).encode() + b"\n")
+            targets = {hosts[id_]: connections[hosts[id_]] for id_ in request["machine_ids"]}
+            if fault := request["fault"]:
+                parameters = fault["kind"], fault["magnitude"], request["machine_ids"], list(targets)
+                errors = send_requests(targets, "start_fault", *parameters)
+            else:
+                errors = send_requests(targets, "end_fault")
+            stream.sendall(errors.encode() + b"\n")
 
 
 def fetch_status(arguments: argparse.Namespace) -> Any:
@@ -214,15 +221,15 @@ def accept_hosts(arguments: argparse.Namespace) -> dict[str, Connection]:
 
 def coordinate_runs(arguments: argparse.Namespace, fault_socket: Path, sampler: LoadSampler) -> bool:
     connections = accept_hosts(arguments)
-    servers = [connection for host, connection in connections.items() if host not in arguments.generators]
-    probes = probe_servers(servers)
-    for connection in servers:
-        connection.request_value("start")
+    servers = {host: connections[host] for host in connections.keys() - arguments.generators}
+    probes = probe_servers(list(servers.values()))
+    # Every host has joined, so no server of an earlier cluster with this bundle still runs.
+    if errors := send_requests(servers, "initialize") or send_requests(servers, "start"):
+        sys.exit(errors)
     hosts = {machine["machine_id"]: machine["host"] for machine in wait_until_healthy(arguments)["machines"]}
     listener = socket.create_server(str(fault_socket), family=socket.AF_UNIX)
     threading.Thread(target=forward_faults, args=[listener, hosts, connections], daemon=True).start()
-    for host in arguments.generators[1:]:
-        connections[host].request_value("start")
+    send_requests({host: connections[host] for host in arguments.generators[1:]}, "start")
     are_all_passed = run_workloads(arguments, fault_socket)
     samples = {arguments.host: sampler.samples}
     for host, connection in connections.items():
