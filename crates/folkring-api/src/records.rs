@@ -68,7 +68,7 @@ impl From<&Offer> for v1::Offer {
             expires_at: offer.expires_at.map(Timestamp::from_unix_ms),
             client_reference: offer.client_reference.as_str().to_owned(),
             status: encode_status(offer.status),
-            offer_key: None,
+            offer_key: (!offer.offer_key.is_empty()).then(|| offer.offer_key.as_str().to_owned()),
         }
     }
 }
@@ -90,6 +90,7 @@ impl TryFrom<v1::Offer> for Offer {
             expires_at: decode_time("expires_at", offer.expires_at)?,
             client_reference: offer.client_reference.into(),
             status: decode_status(offer.status)?,
+            offer_key: offer.offer_key.map(Into::into).unwrap_or_default(),
         })
     }
 }

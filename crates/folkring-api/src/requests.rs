@@ -1,8 +1,8 @@
 //! Conversions of writes. Range checks belong to `WriteRequest::check_structure`, not to this module.
 
 use folkring_book::{
-    Edit, Good, Leg, MemberId, OfferId, OfferTerms, Operation, Proposal, RequestId, Revision, StateEdit,
-    VersionCheck,
+    Edit, Good, Leg, MemberId, OfferId, OfferTerms, Operation, Proposal, Put, Reopen, RequestId, Revision,
+    StateEdit, VersionCheck,
 };
 
 use crate::records::{decode_wants, encode_wants};
@@ -42,6 +42,24 @@ pub fn encode_write(request_id: &RequestId, operation: &Operation) -> Write {
             expires_at: terms.expires_at.map(Timestamp::from_unix_ms),
             client_reference: terms.client_reference.as_str().to_owned(),
         }),
+        Operation::Put(ref put) => Write::Put(v1::PutOfferRequest {
+            request_id,
+            member_id: put.terms.member_id.0,
+            offer_key: put.offer_key.as_str().to_owned(),
+            give_good: put.terms.give_good.0,
+            quantity: put.terms.quantity,
+            wants: encode_wants(&put.terms.wants),
+            lot_size: put.terms.lot_size,
+            minimum_fill: put.terms.minimum_fill,
+            expires_at: put.terms.expires_at.map(Timestamp::from_unix_ms),
+            client_reference: put.terms.client_reference.as_str().to_owned(),
+            reopen: put.reopen == Reopen::Always,
+            reopen_unless_cancelled: put.reopen == Reopen::UnlessCancelled,
+            quantity_is_remaining: put.quantity_is_remaining,
+            create_only: put.create_only,
+            adopt_offer_id: put.adopt_offer_id.map(|offer_id| offer_id.0),
+            dry_run: put.dry_run,
+        }),
         Operation::Edit { member_id, offer_id, ref edit } => Write::Edit(v1::EditOfferRequest {
             request_id,
             member_id: member_id.0,
@@ -62,8 +80,10 @@ pub fn encode_write(request_id: &RequestId, operation: &Operation) -> Write {
         Operation::Fill { member_id: MemberId(member_id), offer_id: OfferId(offer_id), quantity } => {
             Write::Fill(v1::FillOfferRequest { request_id, member_id, offer_id, quantity })
         }
-        Operation::Cancel { member_id: MemberId(member_id), offer_id: OfferId(offer_id) } => {
-            Write::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id, allow_reopen: false })
+        Operation::Cancel { member_id: MemberId(member_id), offer_id: OfferId(offer_id) }
+        | Operation::ReopenableCancel { member_id: MemberId(member_id), offer_id: OfferId(offer_id) } => {
+            let allow_reopen = matches!(operation, Operation::ReopenableCancel { .. });
+            Write::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id, allow_reopen })
         }
         Operation::CancelAll { member_id: MemberId(member_id) } => {
             Write::CancelAll(v1::CancelAllOffersRequest { request_id, member_id })
@@ -80,20 +100,36 @@ pub fn encode_write(request_id: &RequestId, operation: &Operation) -> Write {
     }
 }
 
+/// A post and a put name these fields alike.
+macro_rules! decode_terms {
+    ($request:ident) => {
+        OfferTerms {
+            member_id: MemberId($request.member_id),
+            give_good: Good($request.give_good),
+            quantity: $request.quantity,
+            wants: decode_wants($request.wants),
+            lot_size: $request.lot_size,
+            minimum_fill: $request.minimum_fill,
+            expires_at: decode_time("expires_at", $request.expires_at)?,
+            client_reference: $request.client_reference.into(),
+        }
+    };
+}
+
 pub fn decode_write(write: Write) -> Result<(RequestId, Operation), ConversionError> {
     let (request_id, operation) = match write {
-        Write::Post(post) => {
-            let terms = OfferTerms {
-                member_id: MemberId(post.member_id),
-                give_good: Good(post.give_good),
-                quantity: post.quantity,
-                wants: decode_wants(post.wants),
-                lot_size: post.lot_size,
-                minimum_fill: post.minimum_fill,
-                expires_at: decode_time("expires_at", post.expires_at)?,
-                client_reference: post.client_reference.into(),
+        Write::Post(post) => (post.request_id, Operation::Post(decode_terms!(post))),
+        Write::Put(request) => {
+            let put = Put {
+                reopen: decode_reopen(&request)?,
+                offer_key: request.offer_key.into(),
+                terms: decode_terms!(request),
+                quantity_is_remaining: request.quantity_is_remaining,
+                create_only: request.create_only,
+                adopt_offer_id: request.adopt_offer_id.map(OfferId),
+                dry_run: request.dry_run,
             };
-            (post.request_id, Operation::Post(terms))
+            (request.request_id, Operation::Put(Box::new(put)))
         }
         Write::Edit(request) => {
             let (member_id, offer_id) = (MemberId(request.member_id), OfferId(request.offer_id));
@@ -112,9 +148,10 @@ pub fn decode_write(write: Write) -> Result<(RequestId, Operation), ConversionEr
             request_id,
             Operation::Fill { member_id: MemberId(member_id), offer_id: OfferId(offer_id), quantity },
         ),
-        Write::Put(_) | Write::Cancel(v1::CancelOfferRequest { allow_reopen: true, .. }) => {
-            return Err(ConversionError("this server has no keyed offers".to_owned()));
-        }
+        Write::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id, allow_reopen: true }) => (
+            request_id,
+            Operation::ReopenableCancel { member_id: MemberId(member_id), offer_id: OfferId(offer_id) },
+        ),
         Write::Cancel(v1::CancelOfferRequest { request_id, member_id, offer_id, allow_reopen: false }) => {
             (request_id, Operation::Cancel { member_id: MemberId(member_id), offer_id: OfferId(offer_id) })
         }
@@ -128,6 +165,17 @@ pub fn decode_write(write: Write) -> Result<(RequestId, Operation), ConversionEr
         }
     };
     Ok((request_id.as_str().into(), operation))
+}
+
+fn decode_reopen(request: &v1::PutOfferRequest) -> Result<Reopen, ConversionError> {
+    match (request.reopen, request.reopen_unless_cancelled) {
+        (false, false) => Ok(Reopen::Never),
+        (false, true) => Ok(Reopen::UnlessCancelled),
+        (true, false) => Ok(Reopen::Always),
+        (true, true) => {
+            Err(ConversionError("reopen is true, so reopen_unless_cancelled must be false".to_owned()))
+        }
+    }
 }
 
 fn decode_state_edit(request: &v1::EditOfferRequest) -> Result<StateEdit, ConversionError> {

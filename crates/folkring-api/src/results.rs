@@ -1,7 +1,7 @@
 //! Conversions of write results. A rejection's details travel as text, so only commits and reasons convert back.
 
 use folkring_book::{
-    Commit, Effect, Refusal, RejectionCause, RejectionReason, Revision, UnknownCause, WriteResult,
+    Commit, Effect, PutResult, Refusal, RejectionCause, RejectionReason, Revision, UnknownCause, WriteResult,
 };
 
 use crate::v1::{Outcome, Reason};
@@ -32,13 +32,24 @@ macro_rules! convert_rejection_reasons {
 
 convert_rejection_reasons! {
     StaleVersion OfferClosed OfferNotFound QuantityExceeded PriceLimitExceeded GoodsMismatch DuplicateOffer
-    DuplicateMember LotSizeMismatch BelowMinimumFill InvalidArgument NotOwner IdConflict
+    DuplicateMember LotSizeMismatch BelowMinimumFill InvalidArgument NotOwner IdConflict KeyConflict
+}
+
+impl From<PutResult> for v1::PutResult {
+    fn from(put_result: PutResult) -> Self {
+        match put_result {
+            PutResult::Created => Self::Created,
+            PutResult::Unchanged => Self::Unchanged,
+            PutResult::Updated => Self::Updated,
+            PutResult::Closed => Self::Closed,
+        }
+    }
 }
 
 pub fn classify_result(result: &WriteResult) -> (Outcome, Reason) {
     match result {
         WriteResult::Committed(_) => (Outcome::Committed, Reason::Unspecified),
-        WriteResult::Valid { .. } => (Outcome::Valid, Reason::Unspecified),
+        WriteResult::Valid { .. } | WriteResult::ValidPut { .. } => (Outcome::Valid, Reason::Unspecified),
         WriteResult::Rejected(rejection) => (Outcome::Rejected, rejection.reason().into()),
         WriteResult::Refused(Refusal::FutureVersion { .. }) => (Outcome::Refused, Reason::FutureVersion),
         WriteResult::Refused(Refusal::Overloaded) => (Outcome::Refused, Reason::Overloaded),
@@ -63,15 +74,26 @@ pub fn encode_compact_result(result: &WriteResult) -> v1::WriteResult {
                 Effect::Offer(offer) => encoded.offer = Some(Box::new(offer.into())),
                 Effect::Receipt(receipt) => encoded.receipt = Some(Box::new(receipt.into())),
                 Effect::CancelledAll => {}
+                Effect::Put(put_result, offer) => {
+                    encoded.set_put_result((*put_result).into());
+                    encoded.offer = Some(Box::new(offer.into()));
+                }
             }
         }
         WriteResult::Valid { revision } => encoded.revision = revision.0,
+        WriteResult::ValidPut { revision, put_result, offer } => {
+            encoded.set_put_result((*put_result).into());
+            (encoded.revision, encoded.offer) =
+                (revision.0, offer.as_deref().map(|offer| Box::new(offer.into())));
+        }
         WriteResult::Rejected(rejection) => {
             encoded.leg_index = rejection.leg_index.map(u32::from);
             encoded.current_version = rejection.current.map(|(version, _)| version.0);
             encoded.remaining_quantity = rejection.current.map(|(_, remaining_quantity)| remaining_quantity);
             if let RejectionCause::IdConflict { revision } = rejection.cause {
                 encoded.conflicting_revision = Some(revision.0);
+            }
+            if matches!(reason, Reason::IdConflict | Reason::KeyConflict) {
                 encoded.conflicting_offer_id = rejection.offer_id.map(|offer_id| offer_id.0);
             }
             let is_superseded = matches!(reason, Reason::StaleVersion | Reason::OfferClosed);
@@ -115,6 +137,10 @@ impl TryFrom<v1::WriteResult> for Commit {
             )));
         }
         let effect = match (result.offer, result.receipt) {
+            (Some(offer), _) if result.put_result.is_some() => {
+                let offer = (*offer).try_into()?;
+                Effect::Put(PutResult::from_offer(Revision(result.revision), &offer), offer)
+            }
             (Some(offer), _) => Effect::Offer((*offer).try_into()?),
             (None, Some(receipt)) => Effect::Receipt((*receipt).try_into()?),
             (None, None) => Effect::CancelledAll,

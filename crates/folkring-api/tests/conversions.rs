@@ -19,7 +19,7 @@ prop_compose! {
     ) -> Offer {
         let [offer_id, version, member_id, quantity, filled_quantity, lot_size, minimum_fill] = numbers;
         let create_want = |(good, limit_give, limit_receive)| Want { good: Good(good), limit_give, limit_receive };
-        Offer {
+        Offer { offer_key: Default::default(),
             offer_id: OfferId(offer_id),
             version: Revision(version),
             member_id: MemberId(member_id),

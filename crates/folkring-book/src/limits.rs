@@ -7,3 +7,4 @@ pub const MAX_WANT_COUNT: usize = 1024;
 pub const MAX_QUANTITY: u64 = i64::MAX as u64;
 pub const MAX_REQUEST_ID_BYTES: usize = 64;
 pub const MAX_CLIENT_REFERENCE_BYTES: usize = 64;
+pub const MAX_OFFER_KEY_BYTES: usize = 64;

@@ -60,12 +60,23 @@ pub struct OfferTerms {
     pub client_reference: CompactString,
 }
 
-/// The fields outside [`OfferState`] and the wants. Only `client_reference` can be edited.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+impl OfferTerms {
+    /// `offer_key` is empty for a post.
+    pub fn build_identity(&self, offer_key: CompactString) -> OfferIdentity {
+        let Self { member_id, give_good, ref client_reference, .. } = *self;
+        OfferIdentity { member_id, give_good, client_reference: client_reference.clone(), offer_key }
+    }
+}
+
+/// The fields outside [`OfferState`] and the wants. Only `client_reference` can be edited, and only an
+/// offer without a key can receive one. Its encoding is in `offer_key.rs`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct OfferIdentity {
     pub member_id: MemberId,
     pub give_good: Good,
     pub client_reference: CompactString,
+    /// Empty for an offer without a key.
+    pub offer_key: CompactString,
 }
 
 /// One version of an offer. A `lot_size` or `minimum_fill` of 0 means no constraint.
@@ -83,6 +94,8 @@ pub struct Offer {
     pub expires_at: Option<UnixMillis>,
     pub client_reference: CompactString,
     pub status: OfferStatus,
+    /// Empty for an offer without a key.
+    pub offer_key: CompactString,
 }
 
 impl Offer {
@@ -100,6 +113,7 @@ impl Offer {
             expires_at: state.expires_at,
             client_reference: identity.client_reference,
             status: state.status,
+            offer_key: identity.offer_key,
         }
     }
 

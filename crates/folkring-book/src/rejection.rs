@@ -40,6 +40,14 @@ pub enum RejectionCause {
         "this request_id or proposal_id was used with another body, which was committed or rejected at revision {revision}"
     )]
     IdConflict { revision: Revision },
+    #[error(
+        "the key's open offer has give_good {give_good}, which cannot change; cancel it and reopen the key"
+    )]
+    KeyHasOtherGood { give_good: Good },
+    #[error("create_only is true, and the key's open offer has other terms")]
+    KeyHasOtherTerms,
+    #[error("the offer of adopt_offer_id already has another offer_key")]
+    OfferHasOtherKey,
 }
 
 /// The public code of a [`RejectionCause`].
@@ -58,6 +66,7 @@ pub enum RejectionReason {
     InvalidArgument,
     NotOwner,
     IdConflict,
+    KeyConflict,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +114,9 @@ impl Rejection {
             RejectionCause::InvalidArgument { .. } => RejectionReason::InvalidArgument,
             RejectionCause::NotOwner { .. } => RejectionReason::NotOwner,
             RejectionCause::IdConflict { .. } => RejectionReason::IdConflict,
+            RejectionCause::KeyHasOtherGood { .. }
+            | RejectionCause::KeyHasOtherTerms
+            | RejectionCause::OfferHasOtherKey => RejectionReason::KeyConflict,
         }
     }
 }

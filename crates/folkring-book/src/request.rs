@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MemberId, OfferId, OfferTerms, RequestId, Revision, StateEdit, StateOperation, Subject, Wants};
+use crate::{
+    MemberId, OfferId, OfferTerms, Put, RequestId, Revision, StateEdit, StateOperation, Subject, Wants,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteRequest {
@@ -12,15 +14,34 @@ pub struct WriteRequest {
     pub operation: Operation,
 }
 
-/// Stored body hashes cover this type's encoding, so a change to it is a format change.
+/// Stored body hashes cover this type's encoding, so a change to it, other than a new last variant, is a format change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     Post(OfferTerms),
-    Edit { member_id: MemberId, offer_id: OfferId, edit: Edit },
-    Fill { member_id: MemberId, offer_id: OfferId, quantity: u64 },
-    Cancel { member_id: MemberId, offer_id: OfferId },
-    CancelAll { member_id: MemberId },
+    Edit {
+        member_id: MemberId,
+        offer_id: OfferId,
+        edit: Edit,
+    },
+    Fill {
+        member_id: MemberId,
+        offer_id: OfferId,
+        quantity: u64,
+    },
+    Cancel {
+        member_id: MemberId,
+        offer_id: OfferId,
+    },
+    CancelAll {
+        member_id: MemberId,
+    },
     Propose(Proposal),
+    Put(Box<Put>),
+    /// A cancel after which [`crate::Reopen::UnlessCancelled`] reopens the offer's key.
+    ReopenableCancel {
+        member_id: MemberId,
+        offer_id: OfferId,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,20 +97,26 @@ impl Operation {
     pub fn member_id(&self) -> Option<MemberId> {
         match self {
             Self::Post(terms) => Some(terms.member_id),
+            Self::Put(put) => Some(put.terms.member_id),
             Self::Edit { member_id, .. }
             | Self::Fill { member_id, .. }
             | Self::Cancel { member_id, .. }
+            | Self::ReopenableCancel { member_id, .. }
             | Self::CancelAll { member_id } => Some(*member_id),
             Self::Propose(_) => None,
         }
     }
 
     pub fn is_cancel(&self) -> bool {
-        matches!(self, Self::Cancel { .. } | Self::CancelAll { .. })
+        matches!(self, Self::Cancel { .. } | Self::ReopenableCancel { .. } | Self::CancelAll { .. })
     }
 
     pub fn is_dry_run(&self) -> bool {
-        matches!(self, Self::Propose(proposal) if proposal.dry_run)
+        match self {
+            Self::Propose(proposal) => proposal.dry_run,
+            Self::Put(put) => put.dry_run,
+            _ => false,
+        }
     }
 
     /// Distinguishes a retry from another write under the same id. `buffer` is scratch space.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::{Good, MemberId, Offer, OfferId, Rejection, RequestId, Revision, Subject, UnixMillis};
+use crate::{Good, MemberId, Offer, OfferId, PutResult, Rejection, RequestId, Revision, Subject, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteResult {
@@ -17,6 +17,8 @@ pub enum WriteResult {
     Refused(Refusal),
     /// The write may have committed or may still commit.
     Unknown(UnknownCause),
+    /// The dry run of a put would have had `put_result`. `offer` is the one that it found, unless it would create one.
+    ValidPut { revision: Revision, put_result: PutResult, offer: Option<Box<Offer>> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub enum Effect {
     Receipt(Receipt),
     /// Every offer of the member that was acknowledged before the call is closed.
     CancelledAll,
+    /// The key's offer after a put.
+    Put(PutResult, Offer),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_QUANTITY;
 use crate::varint::append_varints;
 use crate::{OfferStatus, OfferTerms, RejectionCause, Revision, UnixMillis, VersionCheck};
 
@@ -34,6 +35,21 @@ pub struct StateEdit {
     pub expires_at: Option<Option<UnixMillis>>,
 }
 
+/// The part of a put that changes the [`OfferState`] of an existing offer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatePut {
+    pub quantity: u64,
+    pub quantity_is_remaining: bool,
+    pub lot_size: u64,
+    pub minimum_fill: u64,
+    pub expires_at: Option<UnixMillis>,
+    pub create_only: bool,
+    /// The put's wants or client reference differ from the offer's.
+    pub has_other_body: bool,
+    /// The offer receives the key, which changes it even if its terms are equal.
+    pub is_adoption: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StateOperation {
     /// Applies to the state from [`OfferState::from_terms`].
@@ -50,6 +66,9 @@ pub enum StateOperation {
     },
     Cancel,
     Expire,
+    ReopenableCancel,
+    /// Leaves a closed offer unchanged.
+    Put(StatePut),
 }
 
 /// Appends the postcard encoding of the three values. Most offers need one byte for each.
@@ -117,8 +136,19 @@ impl OfferState {
         let mut next = Self { version: revision, ..*self };
         match *operation {
             StateOperation::Post => next.terms_version = revision,
-            StateOperation::Cancel | StateOperation::Expire if !self.is_open() => return Ok(None),
-            StateOperation::Cancel => next.status = OfferStatus::Cancelled,
+            StateOperation::Cancel
+            | StateOperation::ReopenableCancel
+            | StateOperation::Expire
+            | StateOperation::Put(_)
+                if !self.is_open() =>
+            {
+                return Ok(None);
+            }
+            StateOperation::Put(put) => {
+                self.check_open(log_time)?;
+                return self.apply_put(&put, revision);
+            }
+            StateOperation::Cancel | StateOperation::ReopenableCancel => next.status = OfferStatus::Cancelled,
             StateOperation::Expire if self.is_due_to_expire(log_time) => next.status = OfferStatus::Expired,
             StateOperation::Expire => return Ok(None),
             StateOperation::Edit(edit) => {
@@ -181,6 +211,24 @@ impl OfferState {
         self.minimum_fill = edit.minimum_fill.unwrap_or(self.minimum_fill);
         self.expires_at = edit.expires_at.unwrap_or(self.expires_at);
         self.close_if_exhausted();
+    }
+
+    fn apply_put(&self, put: &StatePut, revision: Revision) -> Result<Option<Self>, RejectionCause> {
+        let excluded_quantity = if put.quantity_is_remaining { self.filled_quantity } else { 0 };
+        let mut next = Self { version: revision, ..*self };
+        next.apply_edit(&StateEdit {
+            expected_version: None,
+            quantity: Some((put.quantity + excluded_quantity).min(MAX_QUANTITY)),
+            lot_size: Some(put.lot_size),
+            minimum_fill: Some(put.minimum_fill),
+            expires_at: Some(put.expires_at),
+        });
+        let has_other_terms = put.has_other_body
+            || Self { version: self.version, terms_version: self.terms_version, ..next } != *self;
+        if has_other_terms && put.create_only {
+            return Err(RejectionCause::KeyHasOtherTerms);
+        }
+        Ok((has_other_terms || put.is_adoption).then_some(next))
     }
 
     fn apply_fill(&mut self, quantity: u64) -> Result<(), RejectionCause> {

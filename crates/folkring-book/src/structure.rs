@@ -4,8 +4,8 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 
 use crate::limits::{
-    MAX_CLIENT_REFERENCE_BYTES, MAX_LEG_COUNT, MAX_QUANTITY, MAX_REQUEST_ID_BYTES, MAX_WANT_COUNT,
-    MIN_LEG_COUNT,
+    MAX_CLIENT_REFERENCE_BYTES, MAX_LEG_COUNT, MAX_OFFER_KEY_BYTES, MAX_QUANTITY, MAX_REQUEST_ID_BYTES,
+    MAX_WANT_COUNT, MIN_LEG_COUNT,
 };
 use crate::{Edit, Leg, OfferTerms, Operation, Rejection, RejectionCause, Want, WriteRequest};
 
@@ -19,9 +19,12 @@ impl WriteRequest {
         check_range(id_field, self.request_id.byte_count(), min_id_bytes..=MAX_REQUEST_ID_BYTES)?;
         match &self.operation {
             Operation::Post(terms) => terms.check_structure(),
+            Operation::Put(put) => check_offer_key(&put.offer_key).and_then(|()| put.terms.check_structure()),
             Operation::Edit { edit, .. } => check_edit(edit),
             Operation::Fill { quantity, .. } => check_range("quantity", *quantity, 1..=MAX_QUANTITY),
-            Operation::Cancel { .. } | Operation::CancelAll { .. } => Ok(()),
+            Operation::Cancel { .. } | Operation::ReopenableCancel { .. } | Operation::CancelAll { .. } => {
+                Ok(())
+            }
             Operation::Propose(proposal) => check_legs(&proposal.legs),
         }
     }
@@ -34,6 +37,10 @@ impl OfferTerms {
         check_client_reference(&self.client_reference)?;
         check_wants(&self.wants)
     }
+}
+
+pub fn check_offer_key(offer_key: &str) -> Result<(), Rejection> {
+    check_range("offer_key byte length", offer_key.len(), 1..=MAX_OFFER_KEY_BYTES)
 }
 
 fn check_edit(edit: &Edit) -> Result<(), Rejection> {

@@ -9,6 +9,7 @@
 //! the same entry, or the candidate waits. See `journal/bugs/stable-revision.md`.
 
 mod outcome;
+mod put;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -85,9 +86,11 @@ pub struct Certifier {
     revision: Revision,
     window_entry_count: usize,
     offers: Window<OfferState>,
-    /// Keyed by the slot and the fingerprint. A collision only causes another validation.
+    /// Keyed by the slot and the fingerprint, and shared with the keys of offers. A collision only causes another validation.
     request_ids: Window<()>,
     recent_terms: RecentTerms,
+    /// Of the last put that has given its key to an existing offer.
+    last_adoption_revision: Revision,
     offer_buffer: Vec<ResolvedOffer>,
     terms_buffer: Vec<u8>,
     slot_loads: Vec<u32>,
@@ -102,6 +105,7 @@ impl Certifier {
             offers: Window::new(window_entry_count, revision),
             request_ids: Window::new(window_entry_count / 2, revision),
             recent_terms: RecentTerms::new(window_entry_count),
+            last_adoption_revision: Revision(0),
             offer_buffer: Vec::new(),
             terms_buffer: Vec::new(),
             time_rewinds: Default::default(),
@@ -232,6 +236,9 @@ impl Certifier {
     ) -> Result<(), Failure> {
         // The id comes first: the retry of a committed request conflicts with its own writes.
         self.check_request_id(header, conditions)?;
+        if let CandidateKind::Put { key_fingerprint, terms } = header.kind {
+            return self.commit_put(header, key_fingerprint, terms, offers, conditions, output);
+        }
         if let CandidateKind::Cancel { min_close_time } = header.kind {
             let offer = &offers[0].candidate;
             let min_close_revision =
@@ -320,7 +327,10 @@ impl Certifier {
                 }
                 Ok(Some(next))
                     if next.expires_at.is_some_and(|time| self.disputed_times.contains(&time))
-                        && matches!(candidate.operation, StateOperation::Post | StateOperation::Edit(_)) =>
+                        && matches!(
+                            candidate.operation,
+                            StateOperation::Post | StateOperation::Edit(_) | StateOperation::Put(_)
+                        ) =>
                 {
                     self.is_rewind_required.set(true);
                     return Err(Failure::Revalidate(self.revision));
@@ -350,6 +360,10 @@ impl Certifier {
             self.recent_terms.get_terms(version).filter(|_| self.merged_terms_bytes < MAX_MERGED_TERMS_BYTES);
         let mut terms = terms.ok_or(Failure::Revalidate(version))?;
         if let CandidateKind::Edit { identity, replaces_identity: true, .. } = header.kind {
+            // An identity that was validated before an adoption may lack the key.
+            if offers[0].candidate.validated_at < self.last_adoption_revision {
+                return Err(Failure::Revalidate(version));
+            }
             terms.identity = identity;
         }
         if let CandidateKind::Edit { wants, replaces_wants: true, .. } = header.kind {
@@ -385,8 +399,10 @@ impl Certifier {
             _ => Ok(()),
         })?;
         let (first_slot, move_start_revision) = (slots.clone().next(), self.move_start_revision);
-        // A cancel's result also depends on the writes that closed its offers earlier, which a cancel-all does not name.
-        if let Some(slot) = request.map(|request| request.slot).filter(|_| closes_offers)
+        // The result of a cancel or a put also depends on earlier writes to offers that it leaves unchanged, and a cancel-all
+        // does not even name those.
+        let has_hidden_dependencies = closes_offers || matches!(detail, Detail::UnchangedOffer { .. });
+        if let Some(slot) = request.map(|request| request.slot).filter(|_| has_hidden_dependencies)
             && !conditions.durability.is_stable(conditions.slot_owners[slot.index()], move_start_revision)
         {
             return Err(Failure::AwaitVersion(OfferId::new(move_start_revision, slot), move_start_revision));
@@ -421,10 +437,12 @@ impl Certifier {
             self.request_ids.record_write(build_window_key(request), revision, ());
         }
         // No candidate has a validation of an offer from before its post, so the window needs no post.
-        for offer in changed_offers.clone().filter(|_| !matches!(header.kind, CandidateKind::Post { .. })) {
+        let is_post =
+            offers.first().is_some_and(|offer| matches!(offer.candidate.operation, StateOperation::Post));
+        for offer in changed_offers.clone().filter(|_| !is_post) {
             self.offers.record_write(offer.candidate.offer_id.0, revision, offer.candidate.state);
         }
-        if let (CandidateKind::Edit { .. }, Detail::Terms(terms)) = (&header.kind, detail) {
+        if let (false, Detail::Terms(terms)) = (is_post, detail) {
             self.recent_terms
                 .record_terms(revision, EncodedTerms { identity: terms.identity, wants: terms.wants });
         }

@@ -57,13 +57,22 @@ pub(crate) fn build_detail<'a>(
     terms: Option<EncodedTerms<'a>>,
 ) -> Result<Detail<'a>, Failure> {
     Ok(match header.kind {
-        CandidateKind::Post { identity, wants } | CandidateKind::Edit { identity, wants, .. } => {
+        CandidateKind::Post { identity, wants }
+        | CandidateKind::Edit { identity, wants, .. }
+        | CandidateKind::Put { terms: EncodedTerms { identity, wants }, .. } => {
             let OfferState { lot_size, minimum_fill, expires_at, .. } = offers[0].candidate.state;
             let EncodedTerms { identity, wants } = terms.unwrap_or(EncodedTerms { identity, wants });
             Detail::Terms(LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants })
         }
         CandidateKind::OwnerFill => Detail::OwnerFill,
-        CandidateKind::Cancel { .. } => Detail::Cancel { offer_id: offers[0].candidate.offer_id },
+        CandidateKind::Cancel { .. } => {
+            let ResolvedOffer { candidate: CandidateOffer { offer_id, operation, .. }, is_changed, .. } =
+                offers[0];
+            Detail::Cancel {
+                offer_id,
+                is_reopenable: is_changed && matches!(operation, StateOperation::ReopenableCancel),
+            }
+        }
         CandidateKind::CloseOffers => Detail::CloseOffers,
         CandidateKind::Loop { body } => Detail::Loop { body },
         CandidateKind::Reject { ref rejection, is_permanent } => {

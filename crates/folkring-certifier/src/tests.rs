@@ -1,5 +1,7 @@
 //! The verdict for each kind of conflict.
 
+mod puts;
+
 use folkring_book::{
     OfferId, OfferStatus, Refusal, Rejection, RejectionCause, Revision, SLOT_COUNT, Slot, StateEdit,
     StateOperation, VersionCheck,

@@ -66,6 +66,7 @@ impl Decoder {
                 expires_at: Some(cursor.take_if(Column::ExpiresAt, tag & tag::HAS_EXPIRY))
                     .filter(|&time| time != 0),
                 client_reference: cursor.take_reference(),
+                offer_key: Default::default(),
                 status,
             }));
         }

@@ -85,6 +85,7 @@ impl Generator {
         }
         let quantity = self.draw_value();
         OfferChange::Whole(Offer {
+            offer_key: Default::default(),
             offer_id,
             version,
             member_id,

@@ -85,6 +85,7 @@ impl Router {
         let request = reader.read_request().await?;
         let operation = match method {
             "PostOffer" => Operation::Post(Message::decode(request)?),
+            "PutOffer" => Operation::Put(Message::decode(request)?),
             "EditOffer" => Operation::Edit(Message::decode(request)?),
             "FillOffer" => Operation::Fill(Message::decode(request)?),
             "CancelOffer" => Operation::Cancel(Message::decode(request)?),
@@ -122,6 +123,7 @@ impl Router {
         Ok(match method {
             "GetProposal" => call_unary!(get_proposal),
             "GetOffers" => call_unary!(get_offers),
+            "GetOfferByKey" => call_unary!(get_offer_by_key),
             "GetSnapshot" => call_unary!(get_snapshot),
             "ListMemberOffers" => call_unary!(list_member_offers),
             "ListMemberFills" => call_unary!(list_member_fills),

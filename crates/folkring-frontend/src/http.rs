@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, get, post};
+use axum::routing::{MethodFilter, MethodRouter, get, on, post};
 use axum::{Extension, Router};
 use folkring_api::v1::tagged_write::Operation;
 use folkring_api::v1::{self, Reason};
@@ -60,22 +60,36 @@ macro_rules! post_route {
 /// A path, the schema's method that it serves, and its handler.
 type Route = (&'static str, &'static str, MethodRouter<Arc<Service>>);
 
-/// With `list_get_routes`, the source of both the router and the OpenAPI description.
-pub fn list_post_routes() -> Vec<Route> {
+/// A key may contain slashes, whether or not they are percent-encoded.
+const KEYED_OFFER_PATH: &str = "/v1/members/{member_id}/offers/{*offer_key}";
+
+/// The routes of each HTTP method: the source of both the router and the OpenAPI description.
+pub fn list_routes() -> [(&'static str, Vec<Route>); 3] {
+    let put_routes =
+        vec![(KEYED_OFFER_PATH, "PutOffer", create_write_route(MethodFilter::PUT, Operation::Put))];
+    [("get", list_get_routes()), ("post", list_post_routes()), ("put", put_routes)]
+}
+
+fn list_post_routes() -> Vec<Route> {
+    const POST: MethodFilter = MethodFilter::POST;
     vec![
-        ("/v1/offers", "PostOffer", create_write_route(Operation::Post)),
-        ("/v1/offers/{offer_id}/edit", "EditOffer", create_write_route(Operation::Edit)),
-        ("/v1/offers/{offer_id}/fill", "FillOffer", create_write_route(Operation::Fill)),
-        ("/v1/offers/{offer_id}/cancel", "CancelOffer", create_write_route(Operation::Cancel)),
-        ("/v1/members/{member_id}/cancel-all", "CancelAllOffers", create_write_route(Operation::CancelAll)),
-        ("/v1/proposals", "SubmitProposal", create_write_route(Operation::Propose)),
+        ("/v1/offers", "PostOffer", create_write_route(POST, Operation::Post)),
+        ("/v1/offers/{offer_id}/edit", "EditOffer", create_write_route(POST, Operation::Edit)),
+        ("/v1/offers/{offer_id}/fill", "FillOffer", create_write_route(POST, Operation::Fill)),
+        ("/v1/offers/{offer_id}/cancel", "CancelOffer", create_write_route(POST, Operation::Cancel)),
+        (
+            "/v1/members/{member_id}/cancel-all",
+            "CancelAllOffers",
+            create_write_route(POST, Operation::CancelAll),
+        ),
+        ("/v1/proposals", "SubmitProposal", create_write_route(POST, Operation::Propose)),
         ("/v1/offers/lookup", "GetOffers", post(look_up_offers)),
         ("/v1/cluster/commands", "RunAdminCommand", post_route!(run_admin_command)),
         ("/v1/tokens/revoke", "RevokeToken", post_route!(revoke_token)),
     ]
 }
 
-pub fn list_get_routes() -> Vec<Route> {
+fn list_get_routes() -> Vec<Route> {
     vec![
         ("/v1/offers", "GetOffers", get_route!(get_offers)),
         ("/v1/proposals/{*proposal_id}", "GetProposal", get(get_proposal)),
@@ -91,6 +105,7 @@ pub fn list_get_routes() -> Vec<Route> {
             "ListMemberFills",
             get_route!(list_member_fills, v1::ListMemberFillsRequest, member_id),
         ),
+        (KEYED_OFFER_PATH, "GetOfferByKey", get(get_offer_by_key)),
         ("/v1/fills", "ListFills", get_route!(list_fills)),
         ("/v1/fills/stream", "ReadFillStream", get_route!(read_fill_stream)),
         ("/v1/receipts", "ListReceipts", get_route!(list_receipts)),
@@ -103,7 +118,7 @@ pub fn list_get_routes() -> Vec<Route> {
 }
 
 pub fn create_router(service: Arc<Service>) -> Router {
-    let routes = list_post_routes().into_iter().chain(list_get_routes());
+    let routes = list_routes().into_iter().flat_map(|(_, routes)| routes);
     routes
         .fold(crate::console::create_router(), |router, (path, _, handler)| router.route(path, handler))
         .route("/healthz", get(get_health))
@@ -136,9 +151,10 @@ async fn read_request(request: Request) -> ApiResult<(Arc<Caller>, Uri, Vec<u8>)
 }
 
 fn create_write_route<T: DeserializeOwned + Send + 'static>(
+    method: MethodFilter,
     create_operation: fn(T) -> Operation,
 ) -> MethodRouter<Arc<Service>> {
-    post(move |service: SharedService, request: Request| async move {
+    on(method, move |service: SharedService, request: Request| async move {
         let (caller, uri, body) = read_request(request).await?;
         let mut operation = create_operation(decode_body(&body)?);
         match &mut operation {
@@ -148,7 +164,8 @@ fn create_write_route<T: DeserializeOwned + Send + 'static>(
                 apply_path_id(&uri, "offer_id", offer_id)?
             }
             Operation::CancelAll(request) => apply_path_id(&uri, "member_id", &mut request.member_id)?,
-            Operation::Post(_) | Operation::Put(_) | Operation::Propose(_) => {}
+            Operation::Put(request) => apply_path_key(&uri, &mut request.member_id, &mut request.offer_key)?,
+            Operation::Post(_) | Operation::Propose(_) => {}
         }
         check_required_ids(&operation, &body)?;
         let (result, stage_times) = service.submit_write(&caller, operation).await?;
@@ -187,6 +204,38 @@ fn apply_path_id(uri: &Uri, name: &str, field: &mut u64) -> ApiResult<()> {
     Ok(())
 }
 
+/// Like [`apply_path_id`], for both parameters of [`KEYED_OFFER_PATH`].
+fn apply_path_key(uri: &Uri, member_id: &mut u64, offer_key: &mut String) -> ApiResult<()> {
+    apply_path_id(uri, "member_id", member_id)?;
+    let path_key =
+        decode_path_text("offer_key", get_resource_path(uri).splitn(3, '/').last().unwrap_or_default())?;
+    if !offer_key.is_empty() && *offer_key != path_key {
+        return Err(ApiError::invalid_argument(format!(
+            "offer_key {offer_key:?} differs from offer_key {path_key:?} in the path"
+        )));
+    }
+    *offer_key = path_key;
+    Ok(())
+}
+
+fn decode_path_text(name: &str, encoded: &str) -> ApiResult<String> {
+    let text = percent_encoding::percent_decode_str(encoded).decode_utf8();
+    text.map(Into::into).map_err(|_| ApiError::invalid_argument(format!("{name} {encoded:?} is not UTF-8")))
+}
+
+async fn get_offer_by_key(
+    service: SharedService,
+    Extension(caller): Authentication,
+    uri: Uri,
+) -> ApiResult<Response> {
+    let caller = caller?;
+    let mut request: v1::GetOfferByKeyRequest = decode_query(&uri)?;
+    apply_path_key(&uri, &mut request.member_id, &mut request.offer_key)?;
+    let response =
+        service.authenticator.authorize_result(&caller, service.get_offer_by_key(&caller, request));
+    create_read_response(&service, &caller, None, response.await?).await
+}
+
 /// The form of `GET /v1/offers` for more ids than a URL can hold.
 async fn look_up_offers(service: SharedService, request: Request) -> ApiResult<Response> {
     let (caller, _, body) = read_request(request).await?;
@@ -212,11 +261,8 @@ async fn get_proposal(
     uri: Uri,
 ) -> ApiResult<Response> {
     let caller = caller?;
-    let encoded_id = get_resource_path(&uri);
-    let proposal_id = percent_encoding::percent_decode_str(encoded_id)
-        .decode_utf8()
-        .map_err(|_| ApiError::invalid_argument(format!("proposal_id {encoded_id:?} is not UTF-8")))?;
-    let request = v1::GetProposalRequest { proposal_id: proposal_id.into_owned(), ..decode_query(&uri)? };
+    let proposal_id = decode_path_text("proposal_id", get_resource_path(&uri))?;
+    let request = v1::GetProposalRequest { proposal_id, ..decode_query(&uri)? };
     let result = service.get_proposal(&caller, request).await?;
     limit_response(&service, &caller, create_write_response(result))
 }

@@ -143,10 +143,14 @@ pub fn check_required_ids(operation: &Operation, body: &[u8]) -> ApiResult<()> {
         {
             Some("member_id".to_owned())
         }
-        Operation::Post(post) if post.give_good == 0 && is_omitted(["give_good", "giveGood"]) => {
+        Operation::Post(v1::PostOfferRequest { give_good: 0, .. })
+        | Operation::Put(v1::PutOfferRequest { give_good: 0, .. })
+            if is_omitted(["give_good", "giveGood"]) =>
+        {
             Some("give_good".to_owned())
         }
         Operation::Post(v1::PostOfferRequest { wants, .. })
+        | Operation::Put(v1::PutOfferRequest { wants, .. })
         | Operation::Edit(v1::EditOfferRequest { wants, .. }) => (wants.iter().enumerate())
             .find(|(index, want)| want.good == 0 && document["wants"][index]["good"].is_null())
             .map(|(index, _)| format!("wants[{index}].good")),

@@ -26,17 +26,19 @@ pub enum OperationKind {
     CancelAll,
     Propose,
     DryRun,
+    Put,
 }
 
 impl From<&Operation> for OperationKind {
     fn from(operation: &Operation) -> Self {
         match operation {
+            _ if operation.is_dry_run() => Self::DryRun,
             Operation::Post(_) => Self::Post,
+            Operation::Put(_) => Self::Put,
             Operation::Edit { .. } => Self::Edit,
             Operation::Fill { .. } => Self::Fill,
-            Operation::Cancel { .. } => Self::Cancel,
+            Operation::Cancel { .. } | Operation::ReopenableCancel { .. } => Self::Cancel,
             Operation::CancelAll { .. } => Self::CancelAll,
-            Operation::Propose(proposal) if proposal.dry_run => Self::DryRun,
             Operation::Propose(_) => Self::Propose,
         }
     }
@@ -44,7 +46,7 @@ impl From<&Operation> for OperationKind {
 
 impl OperationKind {
     fn as_str(self) -> &'static str {
-        ["post", "edit", "fill", "cancel", "cancel_all", "propose", "dry_run"][self as usize]
+        ["post", "edit", "fill", "cancel", "cancel_all", "propose", "dry_run", "put"][self as usize]
     }
 }
 

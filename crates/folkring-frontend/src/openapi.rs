@@ -10,7 +10,7 @@ use prost_reflect::{
 };
 use serde_json::{Value, json};
 
-use crate::http::{list_get_routes, list_post_routes};
+use crate::http::list_routes;
 
 #[derive(Default)]
 struct Generator {
@@ -34,6 +34,7 @@ fn list_required_fields(message: &MessageDescriptor) -> Value {
         "EditOfferRequest" | "CancelOfferRequest" => json!(["request_id", "member_id"]),
         "FillOfferRequest" => json!(["request_id", "member_id", "quantity"]),
         "CancelAllOffersRequest" => json!(["request_id"]),
+        "PutOfferRequest" => json!(["give_good", "quantity", "wants"]),
         "Proposal" => json!(["legs"]),
         "Leg" => json!(["offer_id", "version", "quantity"]),
         "AdminCommand" => json!(["command_json"]),
@@ -52,9 +53,10 @@ impl Generator {
             message.fields().map(|field| (field.name().to_owned(), self.describe_field(&field))).collect();
         let mut schema =
             json!({ "type": "object", "properties": properties, "required": list_required_fields(message) });
-        if message.name() == "Proposal" {
+        if message.get_field_by_name("dry_run").is_some() {
+            let id_field = message.fields().next().expect("the id is the first field");
             schema["if"] = json!({ "properties": { "dry_run": { "const": true } }, "required": ["dry_run"] });
-            schema["else"] = json!({ "required": ["proposal_id"] });
+            schema["else"] = json!({ "required": [id_field.name()] });
         }
         self.schemas.insert(
             message.name().to_owned(),
@@ -107,7 +109,7 @@ impl Generator {
                 "default": { "description": "Error", "content": { "application/json": { "schema": error_schema } } },
             },
         });
-        if http_method == "post" {
+        if http_method != "get" {
             let content =
                 json!({ "application/json": { "schema": self.reference_message(&method.input()) } });
             operation["requestBody"] = json!({ "required": true, "content": content });
@@ -141,7 +143,7 @@ fn generate_document() -> Value {
         DescriptorPool::decode(FILE_DESCRIPTOR_SET).unwrap().get_service_by_name(SERVICE_NAME).unwrap();
     let (mut generator, mut paths) = (Generator::default(), json!({}));
     let mut method_names = BTreeSet::new();
-    for (http_method, routes) in [("get", list_get_routes()), ("post", list_post_routes())] {
+    for (http_method, routes) in list_routes() {
         for (path, method_name, _) in routes {
             let path = path.replace('*', "");
             let method = service.methods().find(|method| method.name() == method_name).unwrap();

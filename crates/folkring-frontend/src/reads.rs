@@ -6,7 +6,7 @@ mod retained_fills;
 use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::v1::{self, Reason};
 use folkring_book::limits::MAX_REQUEST_ID_BYTES;
-use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision, Want};
+use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision, Want, check_offer_key};
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
 use folkring_protocol::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
 
@@ -123,6 +123,30 @@ impl Service {
         Ok(v1::OfferList { revision: revision.0, offers: self.encode_offers(caller, None, offers).await? })
     }
 
+    pub async fn get_offer_by_key(
+        &self,
+        caller: &Caller,
+        request: v1::GetOfferByKeyRequest,
+    ) -> ApiResult<v1::KeyedOffer> {
+        let (member_id, offer_key) = (MemberId(request.member_id), request.offer_key);
+        caller.check_member_access(member_id)?;
+        check_offer_key(&offer_key).map_err(|rejection| ApiError::invalid_argument(rejection.to_string()))?;
+        let request = ReadRequest::Key { member_id, offer_key: offer_key.as_str().into() };
+        read_core!(let ReadResponse::Key { revision, offer } = self, request);
+        let Some(summary) = offer else {
+            self.confirm_caller(caller).await?;
+            let message = format!("member_id {member_id} has no offer with offer_key {offer_key:?}");
+            return Err(ApiError::new(Reason::NotFound, message));
+        };
+        let (_, mut offers) = self.read_offers(caller, &[summary.offer_id], Some(revision)).await?;
+        let (offer_id, version, status) = (summary.offer_id, summary.version, summary.status);
+        let offer =
+            offers.pop().unwrap_or(Offer { offer_id, version, member_id, status, ..Offer::default() });
+        // An offer that was adopted after it had closed is stored without its key.
+        let offer = v1::Offer { offer_key: Some(offer_key), ..(&offer).into() };
+        Ok(v1::KeyedOffer { revision: revision.0, offer: Some(offer) })
+    }
+
     pub async fn get_snapshot(
         &self,
         caller: &Caller,
@@ -185,6 +209,7 @@ impl Service {
         let encode_offer = move |mut offer: Offer| {
             if is_solver {
                 offer.client_reference.clear();
+                offer.offer_key.clear();
             }
             (&offer).into()
         };

@@ -10,7 +10,7 @@
 use std::collections::hash_map::Entry;
 use std::hash::{Hash, Hasher};
 
-use folkring_book::{Operation, Refusal, Subject, UnknownCause, WriteResult};
+use folkring_book::{Refusal, Subject, UnknownCause, WriteResult};
 use folkring_role::{Context, Pacer};
 use folkring_wire::StageTimes;
 use folkring_wire::map::Authorization;
@@ -29,8 +29,7 @@ pub(crate) struct JoinKey {
 impl JoinKey {
     /// Returns `None` for a write that never joins.
     pub(crate) fn new(write: &PreparedWrite) -> Option<Self> {
-        let is_dry_run = matches!(&write.request.operation, Operation::Propose(proposal) if proposal.dry_run);
-        (!is_dry_run).then_some(Self {
+        (!write.request.operation.is_dry_run()).then_some(Self {
             request_key: [write.digest.key.high, write.digest.key.low],
             body_hash: write.digest.body_hash,
             token_fingerprint: write.authorization.token_fingerprint,

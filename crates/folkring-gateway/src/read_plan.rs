@@ -72,7 +72,11 @@ impl ReadRequest {
                 return (ReadResponse::Log(Vec::new()), Some(CallRequest::Log { after_revision }));
             }
             Self::Revision => (ReadResponse::Revision(revision), None),
-            Self::Proposal { .. } | Self::Revocations | Self::ClusterStatus | Self::Admin(_) => {
+            Self::Proposal { .. }
+            | Self::Key { .. }
+            | Self::Revocations
+            | Self::ClusterStatus
+            | Self::Admin(_) => {
                 unreachable!("{self:?} has no revision")
             }
         };

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use folkring_book::{RequestKey, Revision, WriteResult};
+use folkring_book::{KeyHash, RequestKey, Revision, WriteResult};
 use folkring_role::Context;
 use folkring_wire::query::{ShardQuery, ShardReply};
 use folkring_wire::stream::FetchReply;
@@ -55,6 +55,9 @@ impl Reads {
         match &self.reads[&read_id].request {
             ReadRequest::Proposal { subject, proposal_id } => {
                 return Some((read_id, Task::LookUpResult(RequestKey::new(subject, None, proposal_id))));
+            }
+            ReadRequest::Key { member_id, offer_key } => {
+                return Some((read_id, Task::LookUpKey(KeyHash::new(*member_id, offer_key.as_bytes()))));
             }
             ReadRequest::Revocations => return Some((read_id, Task::ReadRevocationVersion)),
             ReadRequest::ClusterStatus => self.calls.start_call(context, read_id, CallRequest::Status),
@@ -119,6 +122,10 @@ impl Reads {
                     );
                 }
                 Err(ReadError::FutureRevision { revision, commit_revision })
+            }
+            (Response::Key { revision, offer }, _) => {
+                self.commit_revision = self.commit_revision.max(revision);
+                Ok(ReadResponse::Key { revision, offer })
             }
             (Response::ResultNotFound, _) => Ok(ReadResponse::Proposal(None)),
             (Response::Write(WriteResult::Refused(folkring_book::Refusal::ArchiveUnavailable)), _) => Err(

@@ -1,10 +1,13 @@
 //! What the gateway's front end submits, and what it receives.
 
-use folkring_book::{MemberFill, Offer, OfferId, Receipt, RequestId, Revision, Subject, WriteResult};
+use folkring_book::{
+    CompactString, MemberFill, MemberId, Offer, OfferId, Receipt, RequestId, Revision, Subject, WriteResult,
+};
 use folkring_wire::admin::AdminCommand;
 use folkring_wire::batch::CommittedBatch;
 use folkring_wire::query::{Scan, ScanCursor, ScanItems};
 use folkring_wire::status::ClusterStatus;
+use folkring_wire::task::OfferSummary;
 use thiserror::Error;
 
 /// A read without a revision is linearizable.
@@ -37,6 +40,11 @@ pub enum ReadRequest {
         subject: Subject,
         proposal_id: RequestId,
     },
+    /// It does not wait for revocations.
+    Key {
+        member_id: MemberId,
+        offer_key: CompactString,
+    },
     /// Batches that the front end no longer holds. The first can also contain earlier transactions.
     Log {
         after_revision: Revision,
@@ -68,6 +76,11 @@ pub enum ReadResponse {
     },
     /// `None` if nothing has committed under the id.
     Proposal(Option<Box<WriteResult>>),
+    /// `offer` is `None` if the key is absent at `revision`.
+    Key {
+        revision: Revision,
+        offer: Option<OfferSummary>,
+    },
     /// Empty if nothing has committed after the revision.
     Log(Vec<CommittedBatch>),
     ClusterStatus(Box<ClusterStatus>),

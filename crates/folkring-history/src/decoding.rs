@@ -39,7 +39,7 @@ fn decode_version(entry: &HistoryEntry<'_>, offer_id: OfferId, version_age: u64)
 fn take_offer(entry: &mut HistoryEntry<'_>, offer_id: Option<OfferId>) -> StoredOffer {
     let [age, terms_age, status, quantity, filled_quantity, member_id, give_good] = take_fields(entry);
     let [good, limit_give, limit_receive] = take_fields(entry);
-    let [lot_size, minimum_fill, reference_length, want_count] =
+    let [lot_size, minimum_fill, label_length, want_count] =
         if entry.fields.is_empty() { [0, 0, 0, 1] } else { take_fields(entry) };
     let offer_id = offer_id.unwrap_or_else(|| OfferId::new(subtract_age(entry, age), parse_key(entry.key).0));
     let status = OfferStatus::ALL[status as usize];
@@ -53,9 +53,9 @@ fn take_offer(entry: &mut HistoryEntry<'_>, offer_id: Option<OfferId>) -> Stored
         expires_at: entry.fields.first().map(|&expiry| decode_distance(expiry, entry.time_ms)),
         status,
     };
-    let client_reference = decode_text(take_slice(&mut entry.text, reference_length));
-    let identity =
-        OfferIdentity { member_id: MemberId(member_id), give_good: Good(give_good as u32), client_reference };
+    let labels = take_slice(&mut entry.text, label_length);
+    let identity = OfferIdentity::from_labels(MemberId(member_id), Good(give_good as u32), labels)
+        .expect("the labels were encoded from strings");
     let first_want = Want { good: Good(good as u32), limit_give, limit_receive };
     let wants = [first_want].into_iter().chain((1..want_count).map(|_| take_want(&mut entry.text))).collect();
     StoredOffer { offer_id, state, identity, wants }
@@ -160,6 +160,9 @@ pub fn decode_result(mut entry: HistoryEntry<'_>) -> (ResultEntry, ResultContent
             let [age, was_closed] = take_fields(&mut entry);
             let offer_id = OfferId::new(subtract_age(&entry, age), parse_key(entry.key).0);
             ResultContent::ClosedOffer { offer_id, was_closed: was_closed != 0 }
+        }
+        UNCHANGED_OFFER_RESULT => {
+            build_content(Ok(Effect::Offer(decode_value::<StoredOffer>(entry.text).into_offer())))
         }
         CANCEL_ALL_RESULT => build_content(Ok(Effect::CancelledAll)),
         LOOP_RESULT => ResultContent::Receipt,

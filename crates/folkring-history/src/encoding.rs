@@ -5,11 +5,11 @@
 //!
 //! ```text
 //! offer   = age terms_age status quantity filled member give_good first_want [lot_size minimum_fill
-//!           reference_length want_count [expiry]]              text: the client reference, then the other wants
+//!           label_length want_count [expiry]]                  text: the labels, then the other wants
 //! spend   = age version_age give_good give_quantity
 //! fill    = spend [receive_good receive_quantity proposal_id]
 //! receipt = proposal_id (member spend)*                        text: the solver
-//! result  = [body_hash] (offer | fill_quantity offer | age was_closed | nothing)     text: a rejection
+//! result  = [body_hash] (offer | fill_quantity offer | age was_closed | nothing)     text: a rejection or a StoredOffer
 //! ```
 //!
 //! A loop's result has no data but its revision, which is the key of its receipt, and a cancel's result refers to the
@@ -17,11 +17,12 @@
 //! these entries, so they must not depend on anything but the log.
 
 use folkring_book::store::OfferRecord;
-use folkring_book::{Fill, OfferId, OfferState, OfferStatus, Operation, Revision, UnixMillis, Want};
+use folkring_book::{Fill, KeyHash, OfferId, OfferState, OfferStatus, Operation, Revision, UnixMillis, Want};
 use folkring_storage::{HistoryEntry, HistoryKey, HistoryStore, Indexing};
 use folkring_wire::batch::{Detail, EncodedLoop, Spend, Transaction};
 use folkring_wire::codec::{append_value, take_slice, take_value, take_varint};
 
+use crate::closed_keys::{build_search_key, insert_closed_key};
 use crate::keys::{
     Table, build_closed_offer_key, build_fill_key, build_id_index_key, build_revision_key, parse_key,
 };
@@ -40,6 +41,8 @@ pub(crate) const OWNER_FILL: u8 = 7;
 pub(crate) const LOOP_FILL: u8 = 8;
 pub(crate) const RECEIPT: u8 = 9;
 pub(crate) const OWNER_FILL_RESULT: u8 = 10;
+pub(crate) const UNCHANGED_OFFER_RESULT: u8 = 11;
+pub(crate) const CLOSED_KEY: u8 = 12;
 pub(crate) const HAS_BODY_HASH: u8 = 16;
 pub(crate) const HAS_UUID: u8 = 32;
 /// The first byte of an encoded `RequestId` that is a UUID.
@@ -76,6 +79,8 @@ pub struct EntryWriter<'a> {
     pub log_time: UnixMillis,
     /// Only the id index is written.
     pub skips_data: bool,
+    /// The search keys of the closed keys that were written.
+    pub closed_keys: Vec<HistoryKey>,
     kind: u8,
     fields: Vec<u64>,
     text: Vec<u8>,
@@ -90,6 +95,7 @@ impl<'a> EntryWriter<'a> {
             revision: Revision(0),
             log_time,
             skips_data: false,
+            closed_keys: Vec::new(),
             kind: 0,
             fields: Vec::with_capacity(48),
             text: Vec::new(),
@@ -133,8 +139,8 @@ impl<'a> EntryWriter<'a> {
 
     /// `identity` is an encoded `OfferIdentity`. The encoded `Wants` follow it, unless they are in `wants`.
     fn push_offer(&mut self, ages: [u64; 2], state: &OfferState, mut identity: &[u8], wants: Option<&[u8]>) {
-        let (member_id, give_good, reference): (u64, u64, &[u8]) = take_value(&mut identity);
-        let (wants, reference_length) = (&mut wants.unwrap_or(identity), reference.len() as u64);
+        let (member_id, give_good, labels): (u64, u64, &[u8]) = take_value(&mut identity);
+        let (wants, label_length) = (&mut wants.unwrap_or(identity), labels.len() as u64);
         let (want_count, want): (u64, Want) = take_value(wants);
         let filled_quantity = if state.status == OfferStatus::Filled { 0 } else { state.filled_quantity };
         self.fields.extend([
@@ -147,10 +153,10 @@ impl<'a> EntryWriter<'a> {
         ]);
         self.fields.extend([give_good, want.good.0.into(), want.limit_give, want.limit_receive]);
         let expiry = state.expires_at.map(|time| encode_distance(time, self.log_time));
-        if (state.lot_size, state.minimum_fill, expiry, reference_length, want_count) != (0, 0, None, 0, 1) {
-            self.fields.extend([state.lot_size, state.minimum_fill, reference_length, want_count]);
+        if (state.lot_size, state.minimum_fill, expiry, label_length, want_count) != (0, 0, None, 0, 1) {
+            self.fields.extend([state.lot_size, state.minimum_fill, label_length, want_count]);
             self.fields.extend(expiry);
-            self.text.extend_from_slice(reference);
+            self.text.extend_from_slice(labels);
             self.text.extend_from_slice(wants);
         }
     }
@@ -179,6 +185,18 @@ impl<'a> EntryWriter<'a> {
         let terms_age = self.compute_version_age(offer_id, state.terms_version);
         self.push_offer([0, terms_age], &state, record.get_encoded_terms(), None);
         self.insert_entry(build_closed_offer_key(offer_id), CLOSED_OFFER, Indexing::Point, None);
+    }
+
+    /// Records that `key` names the closed offer with `state`.
+    pub fn insert_closed_key(
+        &mut self,
+        key: KeyHash,
+        offer_id: OfferId,
+        state: &OfferState,
+        is_reopenable: bool,
+    ) {
+        insert_closed_key(self.store, self.revision, key, offer_id, state, is_reopenable);
+        self.closed_keys.push(build_search_key(key));
     }
 
     /// `proposal_id` is an encoded `RequestId`, or `None` for an owner's fill.
@@ -266,7 +284,7 @@ impl<'a> EntryWriter<'a> {
                 self.push_offer([age, 0], &record.to_state(), record.get_encoded_terms(), None);
                 OWNER_FILL_RESULT
             }
-            Detail::Cancel { offer_id } => {
+            Detail::Cancel { offer_id, .. } => {
                 assert_eq!(
                     offer_id.slot(),
                     parse_key(key).0,
@@ -277,6 +295,10 @@ impl<'a> EntryWriter<'a> {
                     transaction.changes.is_empty().into(),
                 ]);
                 CANCEL_RESULT
+            }
+            Detail::UnchangedOffer { offer, .. } => {
+                self.text.extend_from_slice(offer);
+                UNCHANGED_OFFER_RESULT
             }
             Detail::CloseOffers => CANCEL_ALL_RESULT,
             Detail::Loop { .. } => LOOP_RESULT,

@@ -2,14 +2,16 @@
 //!
 //! A slot's results, closed offers and fills are adjacent. Receipts are read by revision and copied by slot, so they
 //! are ordered by revision within groups of slots. The id index says at which revision an id that has no usable time
-//! was committed.
+//! was committed. It also holds the [`crate::closed_keys`].
 
 use std::ops::RangeInclusive;
 
 use folkring_book::{MemberId, OfferId, RequestKey, Revision, Slot};
-use folkring_storage::HistoryKey;
+use folkring_storage::{HistoryEntry, HistoryKey};
 use folkring_wire::map::SlotSet;
 use serde::{Deserialize, Serialize};
+
+use crate::encoding::CLOSED_KEY;
 
 const SLOT_KEY_SPACE: u8 = 0;
 /// A key's `low` leaves this many high bits unused, so that a scan cursor can also hold the table.
@@ -17,7 +19,7 @@ pub const TABLE_BITS: u32 = 2;
 /// A listing seeks in each group, and the copy of a slot scans its whole group.
 pub const SLOTS_PER_GROUP: u16 = 32;
 /// With the slot, the id index has 60 bits of an id's hash. A false match only costs a read.
-const OMITTED_HASH_BITS: u32 = 16;
+pub(crate) const OMITTED_HASH_BITS: u32 = 16;
 const OMITTED_REVISION_BITS: u32 = 14;
 
 /// Backups of release 0.1.0 contain the first three variants.
@@ -98,9 +100,12 @@ pub fn build_id_index_key(result_key: HistoryKey, revision: Revision) -> History
     Table::IdIndex.build_key(slot, result_key.high >> OMITTED_HASH_BITS, revision.0 >> OMITTED_REVISION_BITS)
 }
 
-/// Returns the revisions that [`build_id_index_key`] maps to `key`.
-pub fn parse_id_index_key(key: HistoryKey) -> RangeInclusive<u64> {
-    key.low << OMITTED_REVISION_BITS..=((key.low + 1) << OMITTED_REVISION_BITS) - 1
+/// Returns the revisions at which `entry` of the id index can have been written.
+pub fn list_index_revisions(entry: &HistoryEntry<'_>) -> RangeInclusive<u64> {
+    match entry.kind {
+        CLOSED_KEY => entry.revision..=entry.revision,
+        _ => entry.key.low << OMITTED_REVISION_BITS..=((entry.key.low + 1) << OMITTED_REVISION_BITS) - 1,
+    }
 }
 
 /// Returns ascending key ranges that include every entry of `slots` outside the id index.

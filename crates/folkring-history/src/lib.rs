@@ -6,6 +6,7 @@
 
 pub mod anchor;
 pub mod catalog;
+pub mod closed_keys;
 pub mod decoding;
 pub mod deleted_ids;
 pub mod encoding;

@@ -16,8 +16,8 @@ use folkring_wire::validation::StoredResult;
 use crate::catalog::{Archive, CatalogId};
 use crate::decoding::{ResultContent, decode_closed_offer, decode_receipt, decode_result};
 use crate::keys::{
-    Table, build_closed_offer_key, build_id_index_key, build_revision_key, parse_closed_offer_key,
-    parse_id_index_key, parse_key,
+    Table, build_closed_offer_key, build_id_index_key, build_revision_key, list_index_revisions,
+    parse_closed_offer_key, parse_key,
 };
 use crate::ledger::ArchiveCoverage;
 
@@ -216,7 +216,7 @@ impl HistoryReader {
         if let Some(view) = &candidates.index {
             let first_key = build_id_index_key(key, Revision(0));
             view.scan_range(first_key..=HistoryKey { low: u64::MAX, ..first_key }, |entry| {
-                matches.push(parse_id_index_key(entry.key));
+                matches.push(list_index_revisions(&entry));
                 ControlFlow::<()>::Continue(())
             })?;
         }

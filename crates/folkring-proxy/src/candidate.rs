@@ -1,8 +1,8 @@
 //! Builds a candidate from a validated request, and the client's result from the certifier's patch.
 
 use folkring_book::{
-    Effect, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, OfferTerms, Operation, Rejection,
-    Revision, StateOperation, UnixMillis, Wants, WriteRequest,
+    Effect, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, Operation, Rejection, Revision,
+    StateOperation, UnixMillis, Wants, WriteRequest,
 };
 use folkring_wire::batch::{LoopBody, LoopLeg, Spend};
 use folkring_wire::certification::{CandidateKind, CandidateOffer, CandidateWriter, Patch};
@@ -11,6 +11,7 @@ use folkring_wire::task::{PreparedWrite, Task};
 use folkring_wire::validation::{Answer, Check};
 use folkring_wire::{Instant, Settings};
 
+use crate::put::{append_put, build_put_effect};
 use crate::request::{Observation, RequestState};
 
 impl Observation {
@@ -29,9 +30,8 @@ impl Observation {
 impl RequestState {
     /// The identity and wants of a trader's offer after the write, unless a concurrent edit intervenes.
     fn get_offer_terms<'a>(&'a self, operation: &'a Operation) -> (OfferIdentity, &'a Wants) {
-        if let Operation::Post(OfferTerms { member_id, give_good, client_reference, wants, .. }) = operation {
-            let client_reference = client_reference.clone();
-            return (OfferIdentity { member_id: *member_id, give_good: *give_good, client_reference }, wants);
+        if let Operation::Post(terms) = operation {
+            return (terms.build_identity(Default::default()), &terms.wants);
         }
         let Answer::Offer { identity, wants, .. } = &self.observations[1].answer else {
             unreachable!("a trader's write becomes a candidate only if its offer exists");
@@ -40,7 +40,11 @@ impl RequestState {
             Operation::Edit { edit, .. } => {
                 let client_reference =
                     edit.client_reference.as_ref().unwrap_or(&identity.client_reference).clone();
-                (OfferIdentity { client_reference, ..*identity }, edit.wants.as_ref().unwrap_or(wants))
+                let offer_key = identity.offer_key.clone();
+                (
+                    OfferIdentity { client_reference, offer_key, ..*identity },
+                    edit.wants.as_ref().unwrap_or(wants),
+                )
             }
             _ => (identity.clone(), wants),
         }
@@ -56,8 +60,9 @@ impl RequestState {
             Operation::Edit { offer_id, ref edit, .. } => (offer_id, StateOperation::Edit(edit.state)),
             Operation::Fill { offer_id, quantity, .. } => (offer_id, StateOperation::OwnerFill { quantity }),
             Operation::Cancel { offer_id, .. } => (offer_id, StateOperation::Cancel),
-            Operation::CancelAll { .. } | Operation::Propose(_) => {
-                unreachable!("{operation:?} has several offers")
+            Operation::ReopenableCancel { offer_id, .. } => (offer_id, StateOperation::ReopenableCancel),
+            Operation::Put(_) | Operation::CancelAll { .. } | Operation::Propose(_) => {
+                unreachable!("{operation:?} does not name one offer")
             }
         };
         self.observations[1].build_candidate_offer(offer_id, operation).expect("a candidate's offer exists")
@@ -94,6 +99,7 @@ impl RequestState {
     ) -> Effect {
         let offer_id = match &request.operation {
             Operation::CancelAll { .. } => return Effect::CancelledAll,
+            Operation::Put(put) => return build_put_effect(put, self, revision, log_time, patch),
             Operation::Propose(proposal) => {
                 let get_version = |leg_index: usize| match &patch {
                     Patch::Versions(versions) => versions[leg_index],
@@ -111,6 +117,7 @@ impl RequestState {
             Operation::Post(terms) => OfferId::new(revision, terms.member_id.slot()),
             Operation::Edit { offer_id, .. }
             | Operation::Fill { offer_id, .. }
+            | Operation::ReopenableCancel { offer_id, .. }
             | Operation::Cancel { offer_id, .. } => *offer_id,
         };
         let (state, terms) = match patch {
@@ -179,7 +186,7 @@ impl CandidateEncoder {
                 });
                 return self.candidates.append_candidate(id, CandidateKind::CloseOffers, offers);
             }
-            Task::LookUpResult(_) | Task::ReadRevision | Task::ReadRevocationVersion => {
+            Task::LookUpResult(_) | Task::LookUpKey(_) | Task::ReadRevision | Task::ReadRevocationVersion => {
                 unreachable!("a read has no candidate")
             }
         };
@@ -213,6 +220,7 @@ impl CandidateEncoder {
                 });
                 self.candidates.append_candidate(id, CandidateKind::CloseOffers, offers);
             }
+            Operation::Put(put) => append_put(&mut self.candidates, put, request, id, &mut self.body),
             operation => {
                 let kind = build_offer_write_kind(request, operation, &mut self.body);
                 self.candidates.append_candidate(id, kind, [request.build_written_offer(operation)]);
@@ -245,15 +253,15 @@ fn build_offer_write_kind<'a>(
             CandidateKind::Edit { identity, wants, replaces_identity, replaces_wants }
         }
         Operation::Fill { .. } => CandidateKind::OwnerFill,
-        Operation::Cancel { .. } => {
+        Operation::Cancel { .. } | Operation::ReopenableCancel { .. } => {
             let min_close_time = match request.observations[1].answer {
                 Answer::Offer { state, closed_at, .. } if state.status != OfferStatus::Open => closed_at,
                 _ => request.observations[1].log_time,
             };
             CandidateKind::Cancel { min_close_time }
         }
-        Operation::CancelAll { .. } | Operation::Propose(_) => {
-            unreachable!("{operation:?} has several offers")
+        Operation::Put(_) | Operation::CancelAll { .. } | Operation::Propose(_) => {
+            unreachable!("{operation:?} does not name one offer")
         }
     }
 }

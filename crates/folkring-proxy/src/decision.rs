@@ -9,14 +9,15 @@
 
 use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::{
-    Commit, Effect, LegTerms, OfferId, OfferState, Operation, Proposal, Refusal, Rejection, RejectionCause,
-    Revision, UnknownCause, WriteResult, check_ring,
+    Commit, Effect, LegTerms, OfferId, OfferState, Operation, Proposal, PutResult, Refusal, Rejection,
+    RejectionCause, Revision, UnknownCause, WriteResult, check_ring,
 };
 use folkring_wire::task::{PreparedWrite, Response, Task};
 use folkring_wire::validation::{Answer, StoredResult};
 use smallvec::SmallVec;
 
 use crate::cancel_all::is_id_reserved;
+use crate::put::{build_lookup_response, decide_put};
 use crate::request::{Observation, RequestState};
 
 pub(crate) enum Decision {
@@ -31,6 +32,11 @@ pub(crate) enum Decision {
     /// Validate again after a delay, in which a replica reads its disk.
     WaitForLoad,
     Certify,
+    /// The candidate depends on this version of an offer that it does not name.
+    CertifyWhenStable {
+        offer_id: OfferId,
+        version: Revision,
+    },
     /// Only the certifier can establish that the request id is still absent.
     CertifyRejection {
         rejection: Rejection,
@@ -41,7 +47,7 @@ pub(crate) enum Decision {
 /// The first failed check ends the decision.
 type CheckResult<T = ()> = Result<T, Box<Decision>>;
 
-fn respond_with(result: WriteResult) -> Decision {
+pub(crate) fn respond_with(result: WriteResult) -> Decision {
     Decision::Respond(Response::Write(result))
 }
 
@@ -60,15 +66,20 @@ pub(crate) fn decide_next_step(request: &RequestState, commit_revision: Revision
     match &request.task {
         Task::Write(write) => {
             let (id, offers) = request.observations.split_first().expect("a write has an id check");
-            WriteDecider { write, id, offers, commit_revision, read_revision: request.read_revision }
-                .check_write()
-                .map_or_else(|decision| *decision, |()| Decision::Certify)
+            let decider =
+                WriteDecider { write, id, offers, commit_revision, read_revision: request.read_revision };
+            match (decider.check_write(), &write.request.operation) {
+                (Err(decision), _) => *decision,
+                (Ok(()), Operation::Put(put)) => decide_put(put, request),
+                (Ok(()), _) => Decision::Certify,
+            }
         }
         Task::LookUpResult(_) => match &request.observations[0].answer {
             Answer::IdFound(stored) => respond_with(restore_result(stored)),
             Answer::IdExpired => respond_with(WriteResult::Unknown(UnknownCause::IdExpired)),
             _ => Decision::Respond(Response::ResultNotFound),
         },
+        Task::LookUpKey(_) => Decision::Respond(build_lookup_response(request)),
         Task::Expire(_) => Decision::Certify,
         Task::ReadRevision | Task::ReadRevocationVersion => {
             unreachable!("a read of a revision is never validated")
@@ -98,10 +109,11 @@ impl WriteDecider<'_> {
             self.check_id()?;
         }
         match *operation {
-            Operation::Post(_) | Operation::CancelAll { .. } => Ok(()),
+            Operation::Post(_) | Operation::Put(_) | Operation::CancelAll { .. } => Ok(()),
             Operation::Propose(ref proposal) => self.check_proposal(proposal),
             Operation::Edit { member_id, offer_id, .. }
             | Operation::Fill { member_id, offer_id, .. }
+            | Operation::ReopenableCancel { member_id, offer_id }
             | Operation::Cancel { member_id, offer_id } => match &self.offers[0].answer {
                 Answer::Offer { identity, .. } if identity.member_id == member_id => Ok(()),
                 Answer::Offer { .. } => {
@@ -121,7 +133,16 @@ impl WriteDecider<'_> {
             Answer::IdFound(stored)
                 if stored.body_hash == self.write.digest.body_hash || self.write.request.has_shared_id() =>
             {
-                respond_with(restore_result(stored))
+                respond_with(match (restore_result(stored), &self.write.request.operation) {
+                    (
+                        WriteResult::Committed(Commit { revision, effect: Effect::Offer(offer) }),
+                        Operation::Put(_),
+                    ) => {
+                        let effect = Effect::Put(PutResult::from_offer(revision, &offer), offer);
+                        WriteResult::Committed(Commit { revision, effect })
+                    }
+                    (result, _) => result,
+                })
             }
             Answer::IdFound(stored) => {
                 let offer_id = match &stored.result {

@@ -16,6 +16,7 @@ mod candidate;
 mod decision;
 mod follower;
 mod lookup;
+mod put;
 mod replicas;
 mod request;
 mod responder;
@@ -245,6 +246,14 @@ impl Proxy {
             Decision::ReadRevision => {
                 context.count_event("proxy_revision_reads_after_validation");
                 self.start_attempt(context, request, true);
+            }
+            Decision::CertifyWhenStable { offer_id, version } => {
+                if self.responder.is_stable(offer_id.slot(), version) {
+                    self.submitter.add_candidate(context, request, None);
+                } else {
+                    context.count_event("proxy_waits_for_stable_versions");
+                    self.responder.defer_request(context, request, offer_id, version);
+                }
             }
             Decision::Revalidate { min_revision } => {
                 context.count_event("proxy_lagging_validations");

@@ -26,6 +26,7 @@ impl Observation {
         match &self.answer {
             Answer::Leg { state, .. } | Answer::Offer { state, .. } => state.version,
             Answer::IdFound(stored) => stored.revision,
+            Answer::Key(record) => record.revision,
             _ => Revision(0),
         }
     }

@@ -99,7 +99,7 @@ impl Responder {
         let id_slot = match task {
             Task::Write(write) => write.digest.key.slot,
             Task::LookUpResult(key) => key.slot,
-            Task::ReadRevision | Task::ReadRevocationVersion | Task::Expire(_) => {
+            Task::ReadRevision | Task::ReadRevocationVersion | Task::Expire(_) | Task::LookUpKey(_) => {
                 unreachable!("only a request with an id has a commit")
             }
         };
@@ -109,7 +109,7 @@ impl Responder {
         slots.all(|slot| self.get_durable_revision(slot) >= commit.revision)
     }
 
-    fn is_stable(&self, slot: Slot, revision: Revision) -> bool {
+    pub(crate) fn is_stable(&self, slot: Slot, revision: Revision) -> bool {
         revision <= self.stable_revision || revision <= self.get_durable_revision(slot)
     }
 
@@ -126,10 +126,12 @@ impl Responder {
     fn can_release(&self, context: &Context, request: &Request, response: &Response) -> bool {
         match response {
             Response::Write(WriteResult::Committed(commit)) => self.is_durable(&request.task, commit),
-            Response::Write(WriteResult::Rejected(_) | WriteResult::Valid { .. }) => {
-                self.has_stable_inputs(context, request)
+            Response::Write(
+                WriteResult::Rejected(_) | WriteResult::Valid { .. } | WriteResult::ValidPut { .. },
+            ) => self.has_stable_inputs(context, request),
+            Response::Revision { commit_revision: revision, .. } | Response::Key { revision, .. } => {
+                *revision <= self.stable_revision
             }
-            Response::Revision { commit_revision, .. } => *commit_revision <= self.stable_revision,
             Response::Write(WriteResult::Refused(_) | WriteResult::Unknown(_))
             | Response::ResultNotFound
             | Response::TooManyWants { .. } => true,

@@ -40,7 +40,12 @@ fn certify_operation(id: &str, operation: Operation) -> (PreparedWrite, Transact
     if let (Some(member_id), Answer::Leg { state, terms }) =
         (write.request.operation.member_id(), request.observations[1].answer.clone())
     {
-        let identity = OfferIdentity { member_id, give_good: Good(1), client_reference: "old".into() };
+        let identity = OfferIdentity {
+            member_id,
+            give_good: Good(1),
+            client_reference: "old".into(),
+            ..Default::default()
+        };
         request.observations[1].answer =
             Answer::Offer { state, identity, wants: terms.want.into_iter().collect(), closed_at: 0 };
     }

@@ -118,6 +118,10 @@ impl Proxy {
                 request.may_have_committed = true;
                 return self.revalidate_request(context, request, revision);
             }
+            (Verdict::Committed { revision, .. }, _) if request.is_put_of_due_offer() => {
+                context.count_event("proxy_expiries_before_puts");
+                return self.revalidate_request(context, request, revision);
+            }
             (Verdict::Committed { revision, patch }, Task::Write(write)) => WriteResult::Committed(Commit {
                 revision,
                 effect: request.build_effect(&write.request, revision, log_time, patch),

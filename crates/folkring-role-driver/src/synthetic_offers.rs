@@ -81,11 +81,12 @@ fn answer_check(check: Check) -> Answer {
                 derive_offer(offer_id);
             Answer::Offer {
                 state,
-                identity: OfferIdentity { member_id, give_good, client_reference },
+                identity: OfferIdentity { member_id, give_good, client_reference, ..Default::default() },
                 wants,
                 closed_at: 0,
             }
         }
+        Check::Key { .. } => Answer::KeyAbsent,
         Check::OpenOffers { .. } => Answer::OpenOffers(Vec::new()),
         Check::CachePage(_) => Answer::SlotNotOwned,
     }

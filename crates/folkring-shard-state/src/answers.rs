@@ -1,7 +1,8 @@
 //! The answers to a proxy's checks, all at the applied revision.
 
-use folkring_book::store::{OfferRecord, StoredOffer};
-use folkring_book::{OfferId, RequestKey, Revision, Slot, UnixMillis};
+use folkring_book::store::{OfferRecord, StoredOffer, decode_terms};
+use folkring_book::{KeyHash, OfferId, Reopen, RequestKey, Revision, Slot, UnixMillis};
+use folkring_history::closed_keys::build_search_key;
 use folkring_history::decoding::decode_closed_offer;
 use folkring_history::keys::{build_closed_offer_key, build_id_index_key, build_result_key};
 use folkring_history::reader::{IdCandidates, resolve_result};
@@ -9,7 +10,8 @@ use folkring_storage::HistoryView;
 use folkring_wire::codec::{append_value, decode_value, decode_values};
 use folkring_wire::reply_size::DEFAULT_WANT_LIMIT;
 use folkring_wire::validation::{
-    Answer, CachePage, Check, IdTimes, PageCursor, ValidationPart, append_offer_answer, append_page_offer,
+    Answer, CachePage, Check, IdTimes, KeyRecord, PageCursor, ValidationPart, append_offer_answer,
+    append_page_offer,
 };
 use smallvec::SmallVec;
 
@@ -67,7 +69,7 @@ impl ShardState {
             }
             self.offers.prefetch_offers(group.iter().filter_map(|check| match *check {
                 Check::Leg { offer_id, .. } | Check::Offer(offer_id) => Some(offer_id),
-                Check::Id(_) | Check::OpenOffers { .. } | Check::CachePage(_) => None,
+                Check::Id(_) | Check::Key { .. } | Check::OpenOffers { .. } | Check::CachePage(_) => None,
             }));
             for &check in &group {
                 let answer_offset = answers.len();
@@ -113,6 +115,7 @@ impl ShardState {
         match check {
             Check::Id(key) => self.answer_id_check(key, answer_offset, probes),
             Check::Leg { offer_id, .. } | Check::Offer(offer_id) => self.answer_offer_check(check, offer_id),
+            Check::Key { key, reopen } => self.answer_key_check(key, reopen),
             Check::OpenOffers { member_id, limit } => {
                 let records = self.offers.list_open_offers(member_id).take(limit as usize);
                 Answer::OpenOffers(records.map(|record| (record.offer_id(), record.to_state())).collect())
@@ -182,6 +185,37 @@ impl ShardState {
             return Answer::OfferMissing;
         }
         build_offer_answer(check, &OfferRecord::new(offer), if horizon == 0 { 0 } else { closed_at })
+    }
+
+    fn answer_key_check(&mut self, key: KeyHash, reopen: Option<Reopen>) -> Answer {
+        if let Some(record) = self.offers.find_keyed_offer(key) {
+            let (offer_id, state) = (record.offer_id(), record.to_state());
+            let terms = reopen.map(|_| decode_terms(record.get_encoded_terms()));
+            let record = KeyRecord { revision: state.version, offer_id, state, is_reopenable: false, terms };
+            return Answer::Key(Box::new(record));
+        }
+        let search_key = build_search_key(key);
+        let index @ Some(_) = self.history.select_candidates(search_key, None) else {
+            return Answer::KeyAbsent;
+        };
+        let mut record =
+            match self.loader.request_value(search_key, IdCandidates { index, ..Default::default() }) {
+                Some(LoadedValue::ClosedKey(record)) => record,
+                Some(_) => return Answer::KeyAbsent,
+                None => return Answer::Loading,
+            };
+        if reopen.is_some_and(|reopen| !reopen.replaces_offer(record.state.status, record.is_reopenable)) {
+            let check = Check::Offer(record.offer_id);
+            let recent_answer = self.find_record(check).map(|offer| build_offer_answer(check, offer, 0));
+            match recent_answer.unwrap_or_else(|| self.answer_offer_check(check, record.offer_id)) {
+                Answer::Offer { state, identity, wants, .. } => {
+                    (record.state, record.terms) = (state, Some((identity, wants)))
+                }
+                Answer::OfferMissing => {}
+                answer => return answer,
+            }
+        }
+        Answer::Key(record)
     }
 
     /// Whether any history from `revision` on has left the memtables.

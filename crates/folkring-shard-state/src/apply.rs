@@ -1,13 +1,14 @@
 //! Applies committed transactions. The certifier has decided them, so this only stores their effects.
 
 use folkring_book::store::{InvariantError, OfferRecord, OfferStore, Progress};
-use folkring_book::{Fill, Revision, UnixMillis};
+use folkring_book::{Fill, KeyHash, Revision, UnixMillis};
 use folkring_history::encoding::EntryWriter;
 use folkring_history::keys::build_result_key;
 use folkring_wire::batch::{
     Change, CommittedBatch, Control, Detail, EncodedLoop, LoggedTerms, Transaction, TransactionReader,
     build_fill,
 };
+use folkring_wire::codec::take_value;
 use folkring_wire::map::SlotSet;
 
 use crate::state::ShardState;
@@ -127,6 +128,7 @@ impl ShardState {
             }
             transaction_count += group.len();
         }
+        writer.closed_keys.iter().for_each(|&search_key| self.loader.invalidate_key(search_key));
         Ok(transaction_count)
     }
 }
@@ -139,6 +141,13 @@ fn apply_changes(
     buffer: &mut Vec<u8>,
 ) -> Result<(), InvariantError> {
     let revision = transaction.revision;
+    if let Detail::UnchangedOffer { mut offer, is_adoption: true } = transaction.detail {
+        let (offer_id, state) = take_value(&mut offer);
+        let key = KeyHash::from_encoded_identity(offer).expect("the result of a put has its key");
+        if slots.contains(key.slot) {
+            writer.insert_closed_key(key, offer_id, &state, false);
+        }
+    }
     let cleared_loop = match transaction.detail {
         Detail::Loop { body } if !writer.skips_data => Some(EncodedLoop::new(body)),
         _ => None,
@@ -160,6 +169,12 @@ fn apply_changes(
                 offers.apply_progress(previous_version, progress)?
             }
         };
+        if !record.is_open()
+            && let Some(key) = record.compute_key_hash()
+        {
+            let is_reopenable = matches!(transaction.detail, Detail::Cancel { is_reopenable: true, .. });
+            writer.insert_closed_key(key, offer_id, &record.to_state(), is_reopenable);
+        }
         if writer.skips_data {
             continue;
         }

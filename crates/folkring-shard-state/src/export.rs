@@ -16,9 +16,10 @@ use std::ops::{ControlFlow, Range, RangeInclusive};
 
 use folkring_book::store::{InvariantError, OfferRecord, StoredOffer};
 use folkring_book::{OfferId, Revision, Slot, UnixMillis};
+use folkring_history::closed_keys::find_search_key;
 use folkring_history::deleted_ids::DeletedIdTimes;
 use folkring_history::encoding::expand_entry;
-use folkring_history::keys::{SLOTS_PER_GROUP, TABLE_BITS, Table, parse_id_index_key, parse_key};
+use folkring_history::keys::{SLOTS_PER_GROUP, TABLE_BITS, Table, list_index_revisions, parse_key};
 use folkring_history::ledger::ArchivedSlot;
 use folkring_history::reader::{HistoryReader, overlaps_revisions};
 use folkring_history::upgrade::convert_entry;
@@ -196,7 +197,7 @@ impl ExportPage {
                         return ControlFlow::Break(cursor);
                     }
                     let is_exported = match is_id_index {
-                        true => slots.contains(slot) && *parse_id_index_key(entry.key).start() <= revision.0,
+                        true => slots.contains(slot) && *list_index_revisions(&entry).start() <= revision.0,
                         false => {
                             slots.contains(slot)
                                 && (get_first_revision(slot)..=revision.0).contains(&entry.revision)
@@ -337,7 +338,7 @@ impl ShardState {
                     let entry = entry.as_entry();
                     expand_entry(&entry, |entry| {
                         self.history.insert(entry);
-                        self.loader.invalidate_key(entry.key);
+                        self.loader.invalidate_key(find_search_key(entry).unwrap_or(entry.key));
                     });
                     self.added_permanent_id_count += u64::from(is_permanent_result(&entry));
                 }

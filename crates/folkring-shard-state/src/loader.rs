@@ -1,6 +1,6 @@
 //! Loads the history that a check needs, without delaying the other checks of its round.
 //!
-//! The retry of an old request, an offer that was closed long ago and an invented offer id all need disk
+//! The retry of an old request, a closed key, an offer that was closed long ago and an invented offer id all need disk
 //! reads. Such a check is answered with `Answer::Loading`, and finds the result here when it is repeated.
 
 use std::collections::VecDeque;
@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use folkring_book::store::StoredOffer;
 use folkring_book::{Effect, UnixMillis, Want};
+use folkring_history::closed_keys::read_closed_key;
 use folkring_history::keys::{Table, parse_closed_offer_key, parse_key};
 use folkring_history::reader::{HistoryReader, IdCandidates, ReadResult};
 use folkring_storage::HistoryKey;
 use folkring_wire::Instant;
-use folkring_wire::validation::StoredResult;
+use folkring_wire::validation::{KeyRecord, StoredResult};
 use rustc_hash::FxHashMap;
 
 /// Offers have no filter, so their reads cost more. The lower limit leaves room for request ids.
@@ -31,6 +32,7 @@ pub enum LoadedValue {
     Result(Box<StoredResult>),
     /// With the log time at which it closed.
     ClosedOffer(Box<StoredOffer>, UnixMillis),
+    ClosedKey(Box<KeyRecord>),
     /// Only the next check receives it. A later one loads the value again.
     ArchiveUnavailable,
 }
@@ -38,7 +40,7 @@ pub enum LoadedValue {
 impl LoadedValue {
     fn estimate_bytes(&self) -> usize {
         let want_count = match self {
-            Self::Absent | Self::ArchiveUnavailable => 0,
+            Self::Absent | Self::ClosedKey(_) | Self::ArchiveUnavailable => 0,
             Self::ClosedOffer(offer, _) => offer.wants.len(),
             Self::Result(stored) => match &stored.result {
                 Ok(Effect::Offer(offer)) => offer.wants.len(),
@@ -59,20 +61,24 @@ struct LoadId {
 #[derive(Debug)]
 pub struct Load {
     id: LoadId,
-    /// Unused for an offer.
+    /// Unused for an offer. A closed key has only its `index`.
     candidates: IdCandidates,
 }
 
 impl Load {
     /// Does I/O.
     pub fn read_value(&self, history: &HistoryReader) -> ReadResult<LoadedValue> {
-        let value = if parse_key(self.id.key).1 == Table::ClosedOffers {
-            let offer = history.read_closed_offers(&[parse_closed_offer_key(self.id.key)])?.pop_first();
-            offer.map(|(_, (offer, closed_at))| LoadedValue::ClosedOffer(Box::new(offer), closed_at))
-        } else {
-            history
+        let value = match (parse_key(self.id.key).1, &self.candidates.index) {
+            (Table::ClosedOffers, _) => {
+                let offer = history.read_closed_offers(&[parse_closed_offer_key(self.id.key)])?.pop_first();
+                offer.map(|(_, (offer, closed_at))| LoadedValue::ClosedOffer(Box::new(offer), closed_at))
+            }
+            (Table::IdIndex, Some(index)) => {
+                read_closed_key(index, self.id.key)?.map(|record| LoadedValue::ClosedKey(Box::new(record)))
+            }
+            _ => history
                 .read_result(self.id.key, &self.candidates)?
-                .map(|result| LoadedValue::Result(Box::new(result)))
+                .map(|result| LoadedValue::Result(Box::new(result))),
         };
         Ok(value.unwrap_or(LoadedValue::Absent))
     }
@@ -118,8 +124,11 @@ pub struct HistoryLoader {
 impl HistoryLoader {
     /// Returns `None` until the value is loaded. At the limit of loads, it does not start another.
     pub fn request_value(&mut self, key: HistoryKey, candidates: IdCandidates) -> Option<LoadedValue> {
-        let limit =
-            if parse_key(key).1 == Table::Results { MAX_LOADING_ID_COUNT } else { MAX_LOADING_OFFER_COUNT };
+        let limit = if parse_key(key).1 == Table::ClosedOffers {
+            MAX_LOADING_OFFER_COUNT
+        } else {
+            MAX_LOADING_ID_COUNT
+        };
         if self.loads.count < limit && !self.entries.contains_key(&key) {
             self.loads.count += 1;
             self.last_sequence += 1;
@@ -155,7 +164,7 @@ impl HistoryLoader {
         self.probe_job_times.pop_front();
     }
 
-    /// Call it when a request id commits, and for each entry that is imported.
+    /// Call it when a request id commits or a key closes, and for each entry that is imported.
     #[inline]
     pub fn invalidate_key(&mut self, key: HistoryKey) {
         if !self.entries.is_empty() {

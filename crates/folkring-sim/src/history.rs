@@ -1,8 +1,8 @@
 //! Converts the cluster's types to the checker's independent ones.
 
 use folkring_book::{
-    Effect, Fill, Offer, OfferChange, OfferStatus, Operation, Revision, VersionCheck, Wants, WriteRequest,
-    WriteResult,
+    Effect, Fill, Offer, OfferChange, OfferStatus, Operation, Reopen, Revision, VersionCheck, Wants,
+    WriteRequest, WriteResult,
 };
 use folkring_checker::event::{self, Event};
 
@@ -21,7 +21,7 @@ pub fn convert_attempt(
         Some(WriteResult::Committed(commit)) => {
             let mut converted = event::Commit { revision: commit.revision.0, ..Default::default() };
             match &commit.effect {
-                Effect::Offer(offer) => converted.offer = Some(convert_offer(offer)),
+                Effect::Offer(offer) | Effect::Put(_, offer) => converted.offer = Some(convert_offer(offer)),
                 Effect::Receipt(receipt) => {
                     converted.fills = receipt.fills.iter().map(convert_fill).collect()
                 }
@@ -30,7 +30,9 @@ pub fn convert_attempt(
             event::Outcome::Committed(converted)
         }
         Some(WriteResult::Rejected(_)) => event::Outcome::Rejected,
-        Some(WriteResult::Refused(_) | WriteResult::Valid { .. }) => event::Outcome::Refused,
+        Some(WriteResult::Refused(_) | WriteResult::Valid { .. } | WriteResult::ValidPut { .. }) => {
+            event::Outcome::Refused
+        }
         Some(WriteResult::Unknown(_)) | None => event::Outcome::Unknown,
     };
     let operation = convert_operation(&request.operation);
@@ -79,7 +81,8 @@ pub fn convert_offer(offer: &Offer) -> event::OfferState {
         version: offer.version.0,
         filled_quantity: offer.filled_quantity,
         status: convert_status(offer.status),
-        terms: Some(convert_terms!(offer)),
+        // The result of a put has no terms of an offer that retention has deleted.
+        terms: (!offer.wants.is_empty()).then(|| convert_terms!(offer)),
     }
 }
 
@@ -134,6 +137,21 @@ fn convert_operation(operation: &Operation) -> event::Operation {
         Operation::Cancel { member_id, offer_id } => {
             event::Operation::Cancel { offer_id: offer_id.0, member_id: member_id.0 }
         }
+        Operation::ReopenableCancel { member_id, offer_id } => {
+            event::Operation::ReopenableCancel { offer_id: offer_id.0, member_id: member_id.0 }
+        }
+        Operation::Put(put) => event::Operation::Put(Box::new(event::Put {
+            offer_key: put.offer_key.to_string(),
+            terms: convert_terms!(put.terms),
+            reopen: match put.reopen {
+                Reopen::Never => event::Reopen::Never,
+                Reopen::UnlessCancelled => event::Reopen::UnlessCancelled,
+                Reopen::Always => event::Reopen::Always,
+            },
+            quantity_is_remaining: put.quantity_is_remaining,
+            create_only: put.create_only,
+            adopt_offer_id: put.adopt_offer_id.map(|offer_id| offer_id.0),
+        })),
         Operation::CancelAll { member_id } => event::Operation::CancelAll { member_id: member_id.0 },
         Operation::Propose(proposal) => {
             let legs = proposal.legs.iter().map(|leg| event::Leg {

@@ -149,12 +149,14 @@ pub struct Change {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Detail<'a> {
-    /// A post or an edit of one offer.
+    /// A post or an edit of one offer, or a put that had the effect of one.
     Terms(LoggedTerms<'a>),
     OwnerFill,
     /// Has no change if the offer was already closed.
     Cancel {
         offer_id: OfferId,
+        /// A `ReopenableCancel` has closed the offer.
+        is_reopenable: bool,
     },
     /// A cancel-all or an expiry, with any number of changes.
     CloseOffers,
@@ -164,6 +166,12 @@ pub enum Detail<'a> {
     },
     /// A rejection whose cause could disappear, recorded under the request id. It has no change.
     Rejection(Box<Rejection>),
+    /// A put that has no change. `offer` is the encoded `StoredOffer` of its result, which a replica may no longer have.
+    UnchangedOffer {
+        offer: &'a [u8],
+        /// The put has given its key to that offer, which is closed.
+        is_adoption: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

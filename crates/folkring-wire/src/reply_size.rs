@@ -1,6 +1,6 @@
 //! Makes admission count the size of a write's replies, which only a proxy or a shard can know.
 //!
-//! The result of an edit, a fill or a cancel repeats the whole offer, and so does a shard's answer for it. A write
+//! The result of a put, an edit, a fill or a cancel repeats the whole offer, and so does a shard's answer for it. A write
 //! therefore allows its replies only as many wants as its weight pays for. A shard answers a larger offer with its want
 //! count, the proxy returns the write with that count, and the gateway admits it again with the matching weight.
 
@@ -14,6 +14,7 @@ impl PreparedWrite {
     pub fn compute_weight(&self) -> usize {
         let want_count = match &self.request.operation {
             Operation::Post(terms) => terms.wants.len(),
+            Operation::Put(put) => put.terms.wants.len(),
             Operation::Edit { edit, .. } => edit.wants.as_ref().map_or(0, |wants| wants.len()),
             _ => 0,
         };
@@ -59,6 +60,7 @@ impl Answer {
         match self {
             Self::Offer { wants, .. } => wants.len(),
             Self::IdFound(stored) if let Ok(Effect::Offer(offer)) = &stored.result => offer.wants.len(),
+            Self::Key(record) => record.terms.as_ref().map_or(0, |(_, wants)| wants.len()),
             Self::TooManyWants { want_count } => usize::from(*want_count),
             _ => 0,
         }

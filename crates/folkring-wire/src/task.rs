@@ -2,7 +2,9 @@
 
 mod checks;
 
-use folkring_book::{OfferId, Rejection, RequestKey, Revision, WriteRequest, WriteResult};
+use folkring_book::{
+    KeyHash, OfferId, OfferStatus, Rejection, RequestKey, Revision, WriteRequest, WriteResult,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::checks::build_completion_key;
@@ -51,6 +53,7 @@ pub enum Task {
     Expire(Vec<OfferId>),
     /// Like `ReadRevision`, but it needs no shard, because it returns the stable revision without waiting.
     ReadRevocationVersion,
+    LookUpKey(KeyHash),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,4 +73,17 @@ pub enum Response {
         /// The write can no longer be `REFUSED`.
         may_have_committed: bool,
     },
+    /// The latest offer of a key at `revision`, which is stable.
+    Key {
+        revision: Revision,
+        offer: Option<OfferSummary>,
+    },
+}
+
+/// What the cluster knows of a key's offer even after retention has deleted it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OfferSummary {
+    pub offer_id: OfferId,
+    pub version: Revision,
+    pub status: OfferStatus,
 }

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use folkring_book::store::OfferRecord;
 use folkring_book::{
-    Effect, LegTerms, MemberId, OfferId, OfferIdentity, OfferState, Rejection, RequestKey, Revision, Slot,
-    UnixMillis, Wants,
+    Effect, KeyHash, LegTerms, MemberId, OfferId, OfferIdentity, OfferState, Rejection, Reopen, RequestKey,
+    Revision, Slot, UnixMillis, Wants,
 };
 use folkring_storage::TimeRanges;
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,8 @@ pub enum Check {
     OpenOffers { member_id: MemberId, limit: u32 },
     /// Gives `CachePage`.
     CachePage(PageCursor),
+    /// Gives `Key` or `KeyAbsent`. `reopen` is that of a put, and `None` for a lookup.
+    Key { key: KeyHash, reopen: Option<Reopen> },
 }
 
 /// Offers are reported in their current state, also when closed.
@@ -91,6 +93,22 @@ pub enum Answer {
     TooManyWants {
         want_count: u16,
     },
+    KeyAbsent,
+    Key(Box<KeyRecord>),
+}
+
+/// The latest offer of a key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeyRecord {
+    /// The offer's version, or the later revision at which a put adopted the closed offer.
+    pub revision: Revision,
+    pub offer_id: OfferId,
+    /// Without `terms`, only its `version` and `status` count.
+    pub state: OfferState,
+    /// A `ReopenableCancel` has closed the offer.
+    pub is_reopenable: bool,
+    /// `None` for a lookup, for a closed offer that the put replaces, and for one that retention has deleted.
+    pub terms: Option<(OfferIdentity, Wants)>,
 }
 
 /// The offers in the slot of `first_id` from that id on, and then those of the slots before `end_slot`.
@@ -160,6 +178,7 @@ impl Check {
     pub fn slot(&self) -> Slot {
         match self {
             Self::Id(key) => key.slot,
+            Self::Key { key, .. } => key.slot,
             Self::Leg { offer_id, .. } | Self::Offer(offer_id) => offer_id.slot(),
             Self::OpenOffers { member_id, .. } => member_id.slot(),
             Self::CachePage(cursor) => cursor.first_id.slot(),
@@ -178,8 +197,12 @@ mod tests {
     #[test]
     fn offer_answers_equal_their_serialized_form() {
         let (offer_id, state) = (OfferId(70_000), OfferState { quantity: 300, ..OfferState::default() });
-        let identity =
-            OfferIdentity { member_id: MemberId(900), give_good: Good(4), client_reference: "a".into() };
+        let identity = OfferIdentity {
+            member_id: MemberId(900),
+            give_good: Good(4),
+            client_reference: "a".into(),
+            offer_key: "b".into(),
+        };
         let wants = Wants::from_buf([Want { good: Good(500), limit_give: 2, limit_receive: 3 }]);
         let record = OfferRecord::new(StoredOffer {
             offer_id,

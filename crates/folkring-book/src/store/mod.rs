@@ -5,6 +5,7 @@
 //! version elsewhere. `journal/offer-store.md` has the measurements behind the layout.
 
 mod blocks;
+mod keys;
 mod record;
 mod table;
 #[cfg(test)]
@@ -18,10 +19,11 @@ use smallvec::SmallVec;
 use thiserror::Error;
 
 pub use self::blocks::prefetch_address;
+use self::keys::OpenKeys;
 pub use self::record::{OfferRecord, StoredOffer, decode_leg_terms, decode_terms, take_want};
 use self::table::{Selection, SlotTable};
 use self::undo::{ChunkedQueue, UndoLog, UndoPosition};
-use crate::{MemberId, OfferId, OfferStatus, Revision, SLOT_COUNT, Slot, UnixMillis};
+use crate::{KeyHash, MemberId, OfferId, OfferStatus, Revision, SLOT_COUNT, Slot, UnixMillis};
 
 /// Closed offers that one call of [`OfferStore::collect_garbage`] removes.
 const MAX_REMOVALS_PER_STEP: u32 = 64;
@@ -74,6 +76,7 @@ pub struct OfferStore {
     expiries: BTreeSet<(UnixMillis, OfferId)>,
     expiry_insert_count: u64,
     open_count: usize,
+    open_keys: OpenKeys,
 }
 
 fn check_update(
@@ -113,6 +116,7 @@ impl Default for OfferStore {
             expiries: BTreeSet::new(),
             expiry_insert_count: 0,
             open_count: 0,
+            open_keys: OpenKeys::default(),
         }
     }
 }
@@ -134,6 +138,7 @@ impl OfferStore {
         }
         self.expiries.extend(get_expiry_key(&record).inspect(|_| self.expiry_insert_count += 1));
         self.open_count += 1;
+        self.open_keys.update_offer(&record);
         table.append_record(record);
         Ok(())
     }
@@ -154,6 +159,7 @@ impl OfferStore {
             self.expiries.remove(&key);
         }
         record.undo_sequence = self.undo_log.save_edited_record(std::mem::replace(record, edited));
+        self.open_keys.update_offer(record);
         if record.is_open() {
             *hash = hash.wrapping_add(record.compute_hash());
             self.expiries.extend(get_expiry_key(record).inspect(|_| self.expiry_insert_count += 1));
@@ -183,6 +189,7 @@ impl OfferStore {
         record.undo_sequence = self.undo_log.save_progress(record);
         (record.version, record.filled_quantity, record.status) = (version, filled_quantity, status);
         if is_closing {
+            self.open_keys.update_offer(record);
             if let Some(key) = get_expiry_key(record) {
                 self.expiries.remove(&key);
             }
@@ -196,6 +203,7 @@ impl OfferStore {
 
     /// Removes every offer of `slots`. [`Self::free_cleared_slot`] releases their memory.
     pub fn clear_slots(&mut self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.open_keys.clear_slot(slot));
         let first_index = self.cleared_tables.len();
         let tables = slots.iter().map(|slot| std::mem::take(&mut self.tables[slot.index()]));
         self.cleared_tables.extend(tables.filter(|table| table.last_id != OfferId(0)));
@@ -227,6 +235,12 @@ impl OfferStore {
     #[inline]
     pub fn get_offer(&self, offer_id: OfferId) -> Option<&OfferRecord> {
         self.tables[offer_id.slot().index()].get_record(offer_id)
+    }
+
+    /// The open offer that has `key`.
+    pub fn find_keyed_offer(&self, key: KeyHash) -> Option<&OfferRecord> {
+        let mut records = self.open_keys.list_candidates(key).filter_map(|offer_id| self.get_offer(offer_id));
+        records.find(|record| record.compute_key_hash() == Some(key))
     }
 
     /// Like [`Self::get_offer`], at a retained `revision`.

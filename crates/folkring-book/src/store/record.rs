@@ -3,14 +3,14 @@
 //! Only the fields that a fill changes have a fixed width. The terms stay in the encoding that the log, checkpoints
 //! and validation answers share, so those paths copy them without decoding.
 
-use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::offer_key::take_identity;
 use crate::varint::{append_varints, take_varint};
 use crate::{
-    Good, LegTerms, MemberId, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, Revision, UnixMillis,
-    Want, Wants,
+    Good, KeyHash, LegTerms, MemberId, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, Revision,
+    UnixMillis, Want, Wants,
 };
 
 /// Every field of an offer version, as checkpoints and backups encode it.
@@ -74,14 +74,6 @@ pub struct OfferRecord {
 
 const _: () = assert!(size_of::<OfferRecord>() <= 72);
 
-/// Returns the member, the good and the client reference.
-#[inline(always)]
-fn take_identity<'a>(bytes: &mut &'a [u8]) -> (MemberId, Good, &'a [u8]) {
-    let (member_id, give_good) = (MemberId(take_varint(bytes)), Good(take_varint(bytes) as u32));
-    let reference_length = take_varint(bytes) as usize;
-    (member_id, give_good, bytes.split_off(..reference_length).expect("the identity contains its reference"))
-}
-
 /// Decodes one postcard-encoded [`Want`] and advances `bytes` past it.
 #[inline(always)]
 pub fn take_want(bytes: &mut &[u8]) -> Want {
@@ -110,16 +102,12 @@ fn skip_varints(bytes: &mut &[u8], mut varint_count: usize) {
 #[inline]
 pub fn decode_terms(mut terms: &[u8]) -> (OfferIdentity, Wants) {
     let bytes = &mut terms;
-    let (member_id, give_good, client_reference) = take_identity(bytes);
-    let client_reference = match client_reference {
-        [] => CompactString::default(),
-        text => CompactString::from_utf8(text).expect("the client reference was encoded from a string"),
-    };
+    let identity = OfferIdentity::take_from(bytes);
     let wants = match take_varint(bytes) {
         1 => Wants::from_buf([take_want(bytes)]),
         want_count => (0..want_count).map(|_| take_want(bytes)).collect(),
     };
-    (OfferIdentity { member_id, give_good, client_reference }, wants)
+    (identity, wants)
 }
 
 /// Like [`decode_terms`], for one leg.
@@ -199,6 +187,12 @@ impl OfferRecord {
 
     pub fn give_good(&self) -> Good {
         take_identity(&mut self.terms.read_from(self.identity_offset)).1
+    }
+
+    /// Returns `None` for an offer without a key.
+    #[inline]
+    pub fn compute_key_hash(&self) -> Option<KeyHash> {
+        KeyHash::from_encoded_identity(self.terms.read_from(self.identity_offset))
     }
 
     #[inline]

@@ -30,6 +30,7 @@ fn generate_offer(random: &mut ChaCha8Rng, member_id: MemberId, revision: Revisi
             ..OfferState::default()
         },
         identity: OfferIdentity {
+            offer_key: Default::default(),
             member_id,
             give_good: Good(random.random()),
             client_reference: "r".repeat(random.random_range(0..=100_usize).saturating_sub(36)).into(),
@@ -206,8 +207,12 @@ fn record_preserves_values_of_every_length() {
             status: OfferStatus::Expired,
         };
         let client_reference = "é".repeat(draw() as usize % 33).into();
-        let identity =
-            OfferIdentity { member_id: MemberId(draw()), give_good: Good(draw() as u32), client_reference };
+        let identity = OfferIdentity {
+            member_id: MemberId(draw()),
+            give_good: Good(draw() as u32),
+            client_reference,
+            offer_key: "k".repeat(draw() as usize % 3 * 32).into(),
+        };
         let wants = (0..=draw() % 40).map(|_| Want {
             good: Good(draw() as u32),
             limit_give: draw(),

@@ -1,10 +1,10 @@
 //! Reads of fills: a member's, everyone's at one revision, and the stream of all in revision order.
 //!
-//! A stored fill has no `client_reference`. Each page takes them from the offers. An offer closes after its fills, so a
+//! A stored fill has no `client_reference` or `offer_key`. Each page takes them from the offers. An offer closes after its fills, so a
 //! fill whose offer is missing has passed `fill_retention_ms` too.
 
 use folkring_api::{Timestamp, v1};
-use folkring_book::{MemberFill, MemberId, OfferId, Receipt, Revision, UnixMillis};
+use folkring_book::{CompactString, MemberFill, MemberId, OfferId, Receipt, Revision, UnixMillis};
 use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_protocol::query::{FillSelection, ScanItems, ScanTable};
 use futures::{StreamExt, TryStreamExt};
@@ -19,7 +19,8 @@ use crate::error::{ApiError, ApiResult};
 const CONCURRENT_STEP_COUNT: usize = 4;
 
 /// The `client_reference` of each offer.
-type References = FxHashMap<OfferId, String>;
+/// The `client_reference` and the `offer_key` of each offer.
+type References = FxHashMap<OfferId, (CompactString, CompactString)>;
 
 /// The revision of the last of `fills` whose offer is missing.
 fn find_last_expired_fill(fills: &[MemberFill], references: &References) -> Option<Revision> {
@@ -154,7 +155,7 @@ impl Service {
             let request = ReadRequest::OffersWithoutWants { offer_ids, revision };
             read_core!(let ReadResponse::Offers { offers, .. } = self, request);
             ApiResult::Ok(Vec::from_iter(
-                offers.into_iter().map(|offer| (offer.offer_id, offer.client_reference.to_string())),
+                offers.into_iter().map(|offer| (offer.offer_id, (offer.client_reference, offer.offer_key))),
             ))
         };
         let references = futures::stream::iter(steps).map(read_step).buffer_unordered(CONCURRENT_STEP_COUNT);
@@ -168,9 +169,11 @@ impl Service {
         fills: Vec<MemberFill>,
         references: References,
     ) -> ApiResult<Vec<v1::FillRecord>> {
-        let encode_fill = move |record: MemberFill| v1::FillRecord {
-            client_reference: references.get(&record.fill.offer_id).cloned().unwrap_or_default(),
-            ..(&record).into()
+        let encode_fill = move |record: MemberFill| {
+            let (client_reference, offer_key) =
+                references.get(&record.fill.offer_id).cloned().unwrap_or_default();
+            let offer_key = (!offer_key.is_empty()).then(|| offer_key.into());
+            v1::FillRecord { client_reference: client_reference.into(), offer_key, ..(&record).into() }
         };
         self.convert_records(caller, urgency, fills, |_| 1, encode_fill).await
     }

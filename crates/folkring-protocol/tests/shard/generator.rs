@@ -148,6 +148,7 @@ impl Generator {
                 ..OfferState::default()
             },
             identity: OfferIdentity {
+                offer_key: Default::default(),
                 member_id,
                 give_good,
                 client_reference: "r".repeat(self.reference_length).into(),
@@ -184,7 +185,7 @@ impl Generator {
                 self.record_fill(fill, None);
                 Some(Detail::OwnerFill)
             }
-            StateOperation::Cancel => Some(Detail::Cancel { offer_id }),
+            StateOperation::Cancel => Some(Detail::Cancel { offer_id, is_reopenable: false }),
             _ => None,
         };
         self.log_trader_write(version, offer, detail);

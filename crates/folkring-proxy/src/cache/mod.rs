@@ -235,7 +235,7 @@ impl Cache {
         let offer_id = match check {
             Check::Id(key) => return self.ids.is_absent(TimedId::from_key(key)?).then_some(Answer::IdAbsent),
             Check::Leg { offer_id, .. } | Check::Offer(offer_id) => offer_id,
-            Check::OpenOffers { .. } | Check::CachePage(_) => return None,
+            Check::Key { .. } | Check::OpenOffers { .. } | Check::CachePage(_) => return None,
         };
         let (state, terms) = self.offers.get_offer(offer_id)?;
         let is_deletable = !state.is_open() && self.fill_retention_ms != 0;

@@ -1,6 +1,6 @@
 //! Writes. The client library's scheduler selects their gateways and retries them under the same id.
 
-use folkring_book::{Operation, UnknownCause, WriteRequest, WriteResult};
+use folkring_book::{UnknownCause, WriteRequest, WriteResult};
 use folkring_client_core::retry::{AttemptFailure, RetryDecision};
 use folkring_client_core::selection::GatewaySelector;
 use folkring_client_core::writes::{Route, WriteScheduler};
@@ -230,7 +230,7 @@ impl Clients {
     /// Adds all attempts to the history. A lost result counts too, since a client could have received it.
     pub(crate) fn record_attempts(&mut self, now: Microseconds) {
         for Request { request, attempts, .. } in &self.requests {
-            if !matches!(&request.operation, Operation::Propose(proposal) if proposal.dry_run) {
+            if !request.operation.is_dry_run() {
                 self.events.extend(attempts.iter().map(|Attempt { sent_at, result, .. }| match result {
                     Some((result, received_at)) => {
                         convert_attempt(request, Some(result), *sent_at, *received_at)

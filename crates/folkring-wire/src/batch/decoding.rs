@@ -2,7 +2,7 @@
 
 use folkring_book::store::take_want;
 use folkring_book::varint::take_varint_if;
-use folkring_book::{Good, MemberId, Offer, OfferId, OfferIdentity, OfferStatus, Revision, Slot, Wants};
+use folkring_book::{Offer, OfferId, OfferIdentity, OfferStatus, Revision, Slot, Wants};
 use folkring_compact::Encoder;
 use smallvec::SmallVec;
 
@@ -10,7 +10,7 @@ use super::encoding::{
     GAP_MARKER, HAS_EARLIER_FILLS, HAS_PREVIOUS_VERSION, HAS_SLOT_COUNT, LONG_RECORD_MARKER, STATUS_SHIFT,
 };
 use super::tag::{
-    CANCEL, CLOSE_OFFERS, EDIT, KIND_MASK, LOOP, OWNER_FILL, POST, REJECTION, REQUEST_FLAGS_MASK,
+    CANCEL, CLOSE_OFFERS, EDIT, KIND_MASK, LOOP, OWNER_FILL, POST, PUT, REJECTION, REQUEST_FLAGS_MASK,
 };
 use super::{Change, CommittedBatch, Detail, LoggedRequest, LoggedTerms, Record, Transaction};
 use crate::codec::{decode_value, take_array, take_constraints, take_slice, take_varint};
@@ -141,12 +141,7 @@ impl Transaction<'_> {
                 encoder.push_progress(change.offer_id, self.revision, change.filled_quantity, change.status);
                 continue;
             };
-            let (identity, wants) = (&mut { terms.identity }, &mut { terms.wants });
-            let identity = OfferIdentity {
-                member_id: MemberId(take_varint(identity)),
-                give_good: Good(take_varint(identity) as u32),
-                client_reference: if *identity == [0] { Default::default() } else { decode_value(identity) },
-            };
+            let (identity, wants) = (OfferIdentity::take_from(&mut { terms.identity }), &mut { terms.wants });
             let wants = (0..take_varint(wants) as usize).map(|_| take_want(wants));
             let state = terms.build_state(self.revision, change);
             encoder.push_offer_with_wants(
@@ -195,7 +190,9 @@ fn decode_detail<'a>(mut bytes: &'a [u8], kind: u8, changes: &[Change]) -> Detai
         OWNER_FILL => Detail::OwnerFill,
         CANCEL => Detail::Cancel {
             offer_id: changes.first().map_or_else(|| decode_value(bytes), |change| change.offer_id),
+            is_reopenable: !changes.is_empty() & !bytes.is_empty(),
         },
+        PUT => Detail::UnchangedOffer { is_adoption: bytes[0] != 0, offer: &bytes[1..] },
         CLOSE_OFFERS => Detail::CloseOffers,
         REJECTION => Detail::Rejection(decode_value(bytes)),
         _ => panic!("a transaction has the unknown kind {}", { kind }),

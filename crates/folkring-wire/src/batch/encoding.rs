@@ -16,7 +16,7 @@ use bytes::Bytes;
 use folkring_book::varint::append_varint_if;
 use folkring_book::{OfferStatus, Revision, append_constraints};
 
-use super::tag::{CANCEL, CLOSE_OFFERS, EDIT, LOOP, OWNER_FILL, POST, REJECTION};
+use super::tag::{CANCEL, CLOSE_OFFERS, EDIT, LOOP, OWNER_FILL, POST, PUT, REJECTION};
 use super::{Change, Detail, LoggedRequest, LoggedTerms, Transaction};
 use crate::codec::{append_value, append_varints};
 
@@ -174,6 +174,7 @@ fn select_kind(revision: Revision, detail: &Detail, first_change: Option<Change>
         Detail::CloseOffers => CLOSE_OFFERS,
         Detail::Loop { .. } => LOOP,
         Detail::Rejection(_) => REJECTION,
+        Detail::UnchangedOffer { .. } => PUT,
     }
 }
 
@@ -223,7 +224,12 @@ fn append_detail(buffer: &mut Vec<u8>, detail: &Detail, first_change: Option<Cha
             buffer.extend_from_slice(wants);
         }
         Detail::Loop { body } => buffer.extend_from_slice(body),
-        Detail::Cancel { offer_id } if first_change.is_none() => append_varints(buffer, [offer_id.0]),
+        Detail::Cancel { offer_id, .. } if first_change.is_none() => append_varints(buffer, [offer_id.0]),
+        Detail::Cancel { is_reopenable: true, .. } => buffer.push(1),
+        Detail::UnchangedOffer { offer, is_adoption } => {
+            buffer.push(is_adoption.into());
+            buffer.extend_from_slice(offer);
+        }
         Detail::Rejection(ref rejection) => append_value(buffer, rejection),
         Detail::Cancel { .. } | Detail::OwnerFill | Detail::CloseOffers => {}
     }

@@ -109,7 +109,7 @@ impl LoggedRequest {
                     dry_run: false,
                 })
             }
-            Effect::CancelledAll => panic!("a cancel-all has no implied body_hash"),
+            Effect::CancelledAll | Effect::Put(..) => panic!("{effect:?} implies no body_hash"),
         };
         operation.compute_body_hash(&mut Vec::new())
     }

@@ -11,8 +11,10 @@ pub const OWNER_FILL: u8 = 3 << 4;
 pub const LOOP: u8 = 4 << 4;
 pub const CLOSE_OFFERS: u8 = 5 << 4;
 pub const REJECTION: u8 = 6 << 4;
+/// Every put as a candidate. In the log only one that changes no offer, because the others are posts and edits.
+pub const PUT: u8 = 7 << 4;
 
 /// Whether `kind` is a trader's write of one offer.
 pub fn is_offer_write(kind: u8) -> bool {
-    kind <= OWNER_FILL
+    (kind <= OWNER_FILL) | (kind == PUT)
 }

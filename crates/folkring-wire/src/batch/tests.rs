@@ -29,7 +29,12 @@ pub(crate) fn draw_request(random: &mut ChaCha8Rng) -> LoggedRequest {
 /// An encoded identity and encoded wants. Their lengths cover both forms of a record's length.
 fn draw_terms(random: &mut ChaCha8Rng) -> [Vec<u8>; 2] {
     let (number, client_reference) = (draw_number(random), "r".repeat(random.random_range(0..3) * 32).into());
-    let identity = OfferIdentity { member_id: MemberId(number), give_good: Good(300), client_reference };
+    let identity = OfferIdentity {
+        member_id: MemberId(number),
+        give_good: Good(300),
+        client_reference,
+        ..Default::default()
+    };
     let want = Want { good: Good(number as u32), limit_give: number, limit_receive: 7 };
     [encode_value(&identity), encode_value(&vec![want; random.random_range(1..30)])]
 }
@@ -67,7 +72,10 @@ fn draw_transaction<'a>(
         0 => (Detail::Terms(terms), std::slice::from_ref(&posted_id)),
         1 => (Detail::Terms(terms), &offer_ids[..1]),
         2 => (Detail::OwnerFill, &offer_ids[..1]),
-        3 => (Detail::Cancel { offer_id: offer_ids[0] }, &offer_ids[..random.random_range(0..2)]),
+        3 => (
+            Detail::Cancel { offer_id: offer_ids[0], is_reopenable: false },
+            &offer_ids[..random.random_range(0..2)],
+        ),
         4 => (Detail::CloseOffers, &offer_ids[..draw_number(random) as usize % 200]),
         5 => (Detail::Loop { body: wants }, &offer_ids[..random.random_range(3..=MAX_LEG_COUNT)]),
         _ => (Detail::Rejection(Rejection::new(RejectionCause::OfferNotFound).into()), &offer_ids[..0]),

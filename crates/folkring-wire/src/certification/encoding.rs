@@ -22,7 +22,7 @@ use folkring_book::{
 use super::{CandidateHeader, CandidateKind, CandidateOffer};
 use crate::batch::LoggedRequest;
 use crate::batch::tag::{
-    CANCEL, CLOSE_OFFERS, EDIT, KIND_MASK, LOOP, OWNER_FILL, POST, REJECTION, REQUEST_FLAGS_MASK,
+    CANCEL, CLOSE_OFFERS, EDIT, KIND_MASK, LOOP, OWNER_FILL, POST, PUT, REJECTION, REQUEST_FLAGS_MASK,
     is_offer_write,
 };
 use crate::codec::{
@@ -127,6 +127,10 @@ impl CandidateWriter {
             CandidateKind::Edit { identity, wants, replaces_identity, replaces_wants } => {
                 append_terms(identity, wants, [replaces_identity, replaces_wants]);
             }
+            CandidateKind::Put { key_fingerprint, terms } => {
+                buffer.extend_from_slice(&key_fingerprint.to_le_bytes());
+                append_value(buffer, &terms);
+            }
             CandidateKind::Cancel { min_close_time } => {
                 append_delta(buffer, min_close_time, self.bases.min_close_time);
                 self.bases.min_close_time = min_close_time;
@@ -193,6 +197,7 @@ fn get_kind_tag(kind: &CandidateKind) -> u8 {
         CandidateKind::CloseOffers => CLOSE_OFFERS,
         CandidateKind::Loop { .. } => LOOP,
         CandidateKind::Reject { .. } => REJECTION,
+        CandidateKind::Put { .. } => PUT,
     }
 }
 
@@ -222,6 +227,10 @@ fn take_kind<'a>(bytes: &mut &'a [u8], kind_tag: u8, bases: &mut DeltaBases) -> 
         OWNER_FILL => CandidateKind::OwnerFill,
         CLOSE_OFFERS => CandidateKind::CloseOffers,
         REJECTION => CandidateKind::Reject { rejection: take_value(bytes), is_permanent: take_value(bytes) },
+        PUT => CandidateKind::Put {
+            key_fingerprint: u32::from_le_bytes(take_array(bytes)),
+            terms: take_value(bytes),
+        },
         _ => panic!("a candidate has the unknown kind {}", { kind_tag }),
     }
 }
@@ -229,7 +238,7 @@ fn take_kind<'a>(bytes: &mut &'a [u8], kind_tag: u8, bases: &mut DeltaBases) -> 
 #[inline(always)]
 fn get_default_operation(kind_tag: u8) -> StateOperation {
     match kind_tag {
-        POST => StateOperation::Post,
+        POST | PUT => StateOperation::Post,
         EDIT => StateOperation::Edit(StateEdit::default()),
         _ => StateOperation::Cancel,
     }

@@ -61,6 +61,13 @@ pub enum CandidateKind<'a> {
         rejection: Box<Rejection>,
         is_permanent: bool,
     },
+    /// The operation of its offer is `Post` if the put creates it, and otherwise `Put`. The key's record is unchanged since
+    /// the validation of the request id unless the window has `key_fingerprint`.
+    Put {
+        key_fingerprint: u32,
+        /// Those of the offer after the put.
+        terms: EncodedTerms<'a>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

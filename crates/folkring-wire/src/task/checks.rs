@@ -25,18 +25,25 @@ impl Task {
         match self {
             Self::Write(write) => match &write.request.operation {
                 Operation::CancelAll { .. } => true,
-                Operation::Propose(proposal) => proposal.dry_run,
-                _ => false,
+                operation => operation.is_dry_run(),
             },
-            Self::LookUpResult(_) | Self::ReadRevision | Self::ReadRevocationVersion => true,
+            Self::LookUpResult(_) | Self::LookUpKey(_) | Self::ReadRevision | Self::ReadRevocationVersion => {
+                true
+            }
             Self::Expire(_) => false,
         }
     }
 
     /// A cancel-all needs both of its ids checked at one revision. With a reservation from a shard and an older
-    /// absence of the completion, a retry would close offers that were posted after the result.
+    /// absence of the completion, a retry would close offers that were posted after the result. Likewise, an
+    /// adoption needs its key and its offer at one revision.
     pub fn can_use_cache(&self) -> bool {
-        !matches!(self, Self::Write(write) if matches!(write.request.operation, Operation::CancelAll { .. }))
+        let Self::Write(write) = self else { return true };
+        match &write.request.operation {
+            Operation::CancelAll { .. } => false,
+            Operation::Put(put) => put.adopt_offer_id.is_none(),
+            _ => true,
+        }
     }
 
     /// Visits each offer of a write, with the newest revision that the write names for it.
@@ -44,9 +51,10 @@ impl Task {
     pub fn visit_named_offers(&self, mut visit: impl FnMut(OfferId, Revision)) {
         let Self::Write(write) = self else { return };
         match write.request.operation {
-            Operation::Post(_) | Operation::CancelAll { .. } => {}
+            Operation::Post(_) | Operation::Put(_) | Operation::CancelAll { .. } => {}
             Operation::Edit { offer_id, .. }
             | Operation::Fill { offer_id, .. }
+            | Operation::ReopenableCancel { offer_id, .. }
             | Operation::Cancel { offer_id, .. } => visit(offer_id, offer_id.post_revision()),
             Operation::Propose(ref proposal) => {
                 proposal.legs.iter().for_each(|leg| visit(leg.offer_id, leg.version))
@@ -59,6 +67,7 @@ impl Task {
         let write = match self {
             Self::Write(write) => write,
             Self::LookUpResult(key) => return visit(Check::Id(*key)),
+            Self::LookUpKey(key) => return visit(Check::Key { key: *key, reopen: None }),
             // An expiry needs only the state, which the answer for a leg has without all the wants.
             Self::Expire(offer_ids) => {
                 return offer_ids.iter().for_each(|&offer_id| visit(Check::Leg { offer_id, want_index: 0 }));
@@ -66,18 +75,24 @@ impl Task {
             Self::ReadRevision | Self::ReadRevocationVersion => return,
         };
         visit(match &write.request.operation {
-            // A dry run has no id to check. Its first leg fills index 0, so that it needs no further shard.
+            // A dry run has no id to check. Its first leg or its key fills index 0, so that it needs no further shard.
             Operation::Propose(proposal) if proposal.dry_run && !proposal.legs.is_empty() => {
                 Check::Leg { offer_id: proposal.legs[0].offer_id, want_index: proposal.legs[0].want_index }
             }
+            Operation::Put(put) if put.dry_run => Check::Key { key: put.compute_key_hash(), reopen: None },
             _ => Check::Id(write.digest.key),
         });
         match write.request.operation {
             Operation::Post(_) => {}
             Operation::Edit { offer_id, .. }
             | Operation::Fill { offer_id, .. }
+            | Operation::ReopenableCancel { offer_id, .. }
             | Operation::Cancel { offer_id, .. } => {
                 visit(Check::Offer(offer_id));
+            }
+            Operation::Put(ref put) => {
+                visit(Check::Key { key: put.compute_key_hash(), reopen: Some(put.reopen) });
+                put.adopt_offer_id.into_iter().map(Check::Offer).for_each(visit);
             }
             Operation::CancelAll { member_id } => {
                 visit(Check::OpenOffers { member_id, limit: settings.cancel_all_chunk_size });

@@ -8,6 +8,7 @@ mod feed;
 mod gateways;
 mod goods_filter;
 mod grpc;
+mod keyed_offers;
 mod large_offers;
 mod limits;
 mod listings;

@@ -155,7 +155,23 @@ impl Api {
     }
 
     pub fn post(&self, path: &str, body: impl ToString) -> Reply {
-        let request = self.agent.post(format!("{}{path}", self.endpoint));
+        self.send_body(self.agent.post(format!("{}{path}", self.endpoint)), body)
+    }
+
+    pub fn put(&self, path: &str, body: impl ToString) -> Reply {
+        self.send_body(self.agent.put(format!("{}{path}", self.endpoint)), body)
+    }
+
+    /// `path` names the member and the key. The terms are those of [`create_post`].
+    pub fn put_offer(&self, path: &str, overrides: Value) -> Reply {
+        self.put(path, create_post(merge_fields(json!({ "member_id": null }), overrides)))
+    }
+
+    fn send_body(
+        &self,
+        request: ureq::RequestBuilder<ureq::typestate::WithBody>,
+        body: impl ToString,
+    ) -> Reply {
         request
             .header("Authorization", format!("Bearer {}", self.token))
             .send(body.to_string())

@@ -17,6 +17,7 @@ mod health;
 mod history_upgrade;
 mod hosts;
 mod import;
+mod keyed_offers;
 mod layout;
 mod lifecycle;
 mod name_lookups;
