@@ -167,7 +167,8 @@ impl Consensus {
         self.raft.msgs.iter_mut().for_each(|message| message.commit = message.commit.min(limit));
     }
 
-    /// For the operator: why each voter that is not fully usable is so.
+    /// For the operator: why each voter that is not fully usable is so. A leader adds whether one more such voter
+    /// would stop it.
     pub fn describe_impaired_voters(&self) -> Vec<String> {
         let describe_voter = |voter: RaftId| {
             let peer = self.list_live_peers().find(|peer| peer.sender.raft_id.node_id() == voter.node_id());
@@ -182,7 +183,21 @@ impl Consensus {
                 };
             Some(format!("sequencer node {} {condition}", voter.node_id()))
         };
-        self.membership.list_voters().filter_map(describe_voter).collect()
+        let mut problems = Vec::from_iter(self.membership.list_voters().filter_map(describe_voter));
+        let live = self.list_live_sequencers();
+        let survives_restart = |restarted: RaftId| {
+            self.membership.is_quorum(|voter| {
+                let sequencer = live.iter().find(|live| live.raft_id == voter)?;
+                Some(!sequencer.is_caught_up || voter == restarted)
+            })
+        };
+        if self.is_leader() && !live.iter().all(|live| survives_restart(live.raft_id)) {
+            problems.push(
+                "the next restart or failure of a sequencer's machine stops all writes, until the missing sequencers return"
+                    .to_owned(),
+            );
+        }
+        problems
     }
 
     /// See [`Sender::log_end`].

@@ -1,10 +1,14 @@
 //! Plans the changes of the Raft group, one step at a time.
+//!
+//! The group should survive the failure or restart of one more voter. Three of five do not, but three of three and four of
+//! five do. So two silent voters of five become learners, and the group grows again as soon as a fourth sequencer has caught
+//! up. See `journal/silent-voters.md`.
 
 use std::collections::BTreeSet;
 
-use folkring_topology::compute_voter_count;
-use folkring_wire::ClusterMap;
+use folkring_topology::{MIN_VOTER_COUNT, compute_voter_count};
 use folkring_wire::sequencer::membership::{Membership, RaftId};
+use folkring_wire::{ClusterMap, NodeId};
 
 /// A running sequencer of the cluster map, as the leader sees it.
 #[derive(Clone, Copy, Debug)]
@@ -16,10 +20,13 @@ pub struct LiveSequencer {
 
 /// Returns the next step toward a group with one voter for each live sequencer that is not retiring.
 /// Voters are only exchanged, or added or removed in pairs, so their count stays odd.
+///
+/// A node that is absent from `live` may only have stalled, so it counts as silent only if it `lacks_report` too.
 pub fn plan_voter_change(
     membership: &Membership,
     live: &[LiveSequencer],
     map: &ClusterMap,
+    lacks_report: impl Fn(NodeId) -> bool,
 ) -> Option<Membership> {
     let mut next = Membership { outgoing_voters: BTreeSet::new(), ..membership.clone() };
     // A replaced voter supplies its subscribers until it leaves the map, so it keeps receiving the log.
@@ -32,8 +39,13 @@ pub fn plan_voter_change(
         return Some(next);
     }
     let voter_count = compute_voter_count(map);
-    if membership.voters.len() > voter_count
-        && let Some(voters) = select_remaining_voters(membership, live, map, voter_count)
+    let is_silent = |raft_id: &RaftId| {
+        lacks_report(raft_id.node_id()) && live.iter().all(|live| live.raft_id.node_id() != raft_id.node_id())
+    };
+    let silent_count = membership.voters.iter().copied().filter(is_silent).count();
+    let remaining_count = if silent_count > 1 { MIN_VOTER_COUNT } else { voter_count };
+    if membership.voters.len() > remaining_count
+        && let Some(voters) = select_remaining_voters(membership, live, map, remaining_count)
     {
         return Some(Membership { voters, outgoing_voters: membership.voters.clone(), ..next });
     }
@@ -61,6 +73,17 @@ pub fn plan_voter_change(
             next.voters.extend([learner, other]);
         } else if next.voters.len() < voter_count {
             spare_learner = Some(learner);
+        }
+    }
+    if let Some(learner) = spare_learner {
+        let is_caught_up =
+            |voter: &RaftId| live.iter().any(|live| live.raft_id == *voter && live.is_caught_up);
+        let silent_learner = next.learners.iter().find(|&other| is_silent(other) && !is_obsolete(*other));
+        if let Some(replaced) = next.voters.iter().copied().find(is_silent) {
+            next.voters.remove(&replaced);
+            next.voters.insert(learner);
+        } else if let Some(&other) = silent_learner.filter(|_| next.voters.iter().all(is_caught_up)) {
+            next.voters.extend([learner, other]);
         }
     }
     if next.voters != membership.voters {

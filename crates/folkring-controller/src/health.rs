@@ -45,9 +45,15 @@ impl HealthTable {
         (context.now < *expires_at).then_some(health)
     }
 
-    /// Whether the node reports a problem, or has no report although it has had the time for one.
+    /// Whether the node has no report although it has had the time for one.
+    pub fn lacks_report(&self, context: &Context, node_id: NodeId) -> bool {
+        self.complete_at.is_some_and(|complete_at| context.now >= complete_at)
+            && self.get_report(context, node_id).is_none()
+    }
+
+    /// Whether the node reports a problem or [lacks a report](Self::lacks_report).
     pub fn is_impaired(&self, context: &Context, node_id: NodeId) -> bool {
-        let is_complete = self.complete_at.is_some_and(|complete_at| context.now >= complete_at);
-        self.get_report(context, node_id).map_or(is_complete, |health| !health.is_healthy)
+        self.get_report(context, node_id)
+            .map_or(self.lacks_report(context, node_id), |health| !health.is_healthy)
     }
 }

@@ -198,8 +198,11 @@ impl Model {
                 is_caught_up: self.is_caught_up(node_id),
             })
             .collect();
-        if let Some(next) = plan_voter_change(&self.state.membership, &live, map) {
-            let min_count = if map.list_machines_in_service().count() < 5 {
+        let lacks_report = |node_id| self.health.lacks_report(&self.context, node_id);
+        if let Some(next) = plan_voter_change(&self.state.membership, &live, map, lacks_report) {
+            let silent_voters =
+                self.state.membership.voters.iter().filter(|voter| lacks_report(voter.node_id()));
+            let min_count = if map.list_machines_in_service().count() < 5 || silent_voters.count() > 1 {
                 3
             } else {
                 self.state.membership.voters.len()

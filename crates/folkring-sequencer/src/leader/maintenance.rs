@@ -79,7 +79,7 @@ impl Leader {
             Some(build_map_header(map))
         } else if is_check_due {
             self.start_controller_run(context, consensus);
-            plan_membership(context, consensus)
+            plan_membership(context, consensus, &self.health)
         } else {
             None
         };
@@ -221,13 +221,18 @@ fn build_map_header(mut map: ClusterMap) -> EntryHeader {
     EntryHeader { control: Some(Control::Map(Arc::new(map))), ..EntryHeader::default() }
 }
 
-fn plan_membership(context: &mut Context, consensus: &mut Consensus) -> Option<EntryHeader> {
+fn plan_membership(
+    context: &mut Context,
+    consensus: &mut Consensus,
+    health: &HealthTable,
+) -> Option<EntryHeader> {
     let (map, membership) = (consensus.applied().map.clone(), consensus.applied().membership.clone());
     let is_retiring = |node_id| !map.is_node_in_service(node_id);
     if is_retiring(context.node_id) || !membership.voters.contains(&consensus.raft_id()) {
         consensus.hand_over_leadership(context, |voter| !is_retiring(voter.node_id()));
     }
-    let next = plan_voter_change(&membership, &consensus.list_live_sequencers(), &map)?;
+    let lacks_report = |node_id| health.lacks_report(context, node_id);
+    let next = plan_voter_change(&membership, &consensus.list_live_sequencers(), &map, lacks_report)?;
     tracing::info!(membership = ?next, "changing the sequencer group");
     context.count_event("sequencer_membership_changes");
     Some(EntryHeader { membership: Some(Arc::new(next)), ..EntryHeader::default() })

@@ -1,6 +1,7 @@
 //! Crashes and stalls in the middle of a loop, and the time that recovery takes.
 
 mod first_start;
+mod lost_domains;
 mod lost_logs;
 mod outages;
 mod rebuilds;

@@ -138,6 +138,32 @@ fn waits_for_the_operator_when_too_few_sequencers_are_certain() {
     workload.verify_results();
 }
 
+#[test]
+fn clears_after_the_loss_of_a_failure_domain_and_the_restart_of_another_sequencer() {
+    let cluster = start_custom_cluster(6, &[]);
+    let (workload, directory) = (Workload::start(cluster.directory()), cluster.directory());
+    let machines = wait_until_healthy(directory).machines;
+    let (lost, others): (Vec<_>, Vec<_>) = (machines.iter())
+        .filter(|machine| machine.nodes.iter().any(|node| node.role == "sequencer"))
+        .partition(|machine| machine.zone == 0);
+    assert_eq!((lost.len(), others.len()), (2, 3));
+    cluster
+        .inject_fault(&Vec::from_iter(lost.iter().map(|machine| machine.machine_id)), Fault::Kill)
+        .unwrap();
+    wait_for_status(directory, |status| {
+        // One entry starts the joint membership, and another ends it.
+        let counts = status.list_nodes().filter_map(|node| node.counters.get("sequencer_membership_changes"));
+        counts.sum::<u64>() >= 2 && !status.problems.join("\n").contains("sequencer")
+    });
+    cluster.inject_fault(&[others[0].machine_id], Fault::Kill).unwrap();
+    wait_for_status(directory, |status| status.problems.join("\n").contains("the next restart or failure"));
+    cluster.recover_machines(&[others[0].machine_id]).unwrap();
+    workload.wait_for_progress();
+    run_command(directory, "cluster start").unwrap();
+    wait_until_healthy(directory);
+    workload.verify_results();
+}
+
 /// The gateway could still read the replicas on its own machine, but it may lack a token revocation.
 #[tokio::test]
 async fn partitioned_gateway_refuses_a_snapshot_at_a_known_revision() {
