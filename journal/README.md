@@ -135,6 +135,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [library-assumptions](library-assumptions.md) | Check each assumption about a library or the kernel against its source, because the simulator cannot. |
 | [test-review](test-review.md) | Compare every changed test with its released form, and restore what became weaker. |
 | [unstable-tests](unstable-tests.md) | Find tests that depend on timing by running them alone and under stalls, instead of retrying them. |
+| [crate-split](crate-split.md) | Give each role a crate that imports no other role, at a cost of 2% of the CPU time without link-time optimization. |
 | [structure-review](structure-review.md) | The duplicated logic was too short for a duplicate search, and only reading found it. |
 | [manual-review](manual-review.md) | Define each term at its first use, and give each mechanism's reason before its rules. |
 

@@ -75,27 +75,8 @@ pub enum SlotRecord<'a, Entry = OwnedEntry> {
 }
 
 /// Begins the value of a `Format2History` that contains a newer record. A value of format 2 begins with a varint. This is
-/// an invalid one, so the `restore` of release 0.1.0 fails instead of creating a cluster without history.
-const WRAPPER_PREFIX: [u8; 10] = [0xff; 10];
-
-/// The `backup` of release 0.1.0 decodes every record, and counts the results without an id time for its digest. This
-/// wraps the records that it does not know.
-pub fn wrap_chunk_in_format_2(chunk: &[u8]) -> bytes::Bytes {
-    let (mut wrapped, mut value) = (Vec::new(), WRAPPER_PREFIX.to_vec());
-    for mut record in decode_chunk(chunk) {
-        if !matches!(record, SlotRecord::OpenOffer(_)) {
-            let is_counted =
-                matches!(&record, SlotRecord::History(entry) if is_permanent_result(&entry.as_entry()));
-            value.truncate(WRAPPER_PREFIX.len());
-            append_value(&mut value, &record);
-            let id_time = (!is_counted).then_some(0);
-            record =
-                SlotRecord::Format2History { table: Table::Results, key: (0, 0), id_time, value: &value };
-        }
-        append_value(&mut wrapped, &record);
-    }
-    wrapped.into()
-}
+/// an invalid one. Gateways of storage formats 3 and 4 wrapped records like that for the `backup` of release 0.1.0.
+pub const WRAPPER_PREFIX: [u8; 10] = [0xff; 10];
 
 pub fn decode_chunk(chunk: &[u8]) -> impl Iterator<Item = SlotRecord<'_>> {
     decode_values(chunk).map(|record| match record {

@@ -97,17 +97,3 @@ async fn calls_in_flight_with_a_revoked_token_are_repeated_with_its_replacement(
     let reasons = [read.err(), frame.err(), book.err()].map(|error| error.map(|error| error.reason));
     assert_eq!((reasons, write.outcome()), ([None; 3], Outcome::Committed));
 }
-
-#[test]
-#[should_panic(expected = "the new token is revoked")]
-fn known_issue_token_that_release_0_2_0_creates_after_a_revocation_of_its_subject_is_revoked() {
-    let cluster = start_cluster();
-    let (directory, lifetime) = (cluster.directory(), std::time::Duration::from_secs(3_600));
-    // No node answers that release's wire version, so it signs the version of the map that its host saved earlier.
-    let saved_version = directory.fetch_revocation_version().unwrap();
-    run_command(directory, "token revoke --subject shop").unwrap();
-    let issued =
-        directory.create_token_at_version(Role::Trader, "shop", None, lifetime, saved_version).unwrap();
-    let reply = Api::for_gateway(&cluster, 0).with_token(&issued.token).get("/v1/members/1/offers");
-    assert_ne!(reply.body["reason"], "UNAUTHENTICATED", "the new token is revoked");
-}
