@@ -78,9 +78,10 @@ def decode_block(block: bytes) -> list[dict[str, Any]]:
     for name, bit in [("good", 7), ("limit_give", 12), ("limit_receive", 7)]:
         assign_column(name, [want for offer in select_entries(bit) for want in offer["wants"]])
     if reader.tell() < len(block):
-        lengths, text = reader.read_column(len(offers)), reader.read_compressed()
-        for offer, length in zip(offers, lengths, strict=True):
-            offer["client_reference"] = text.read(length).decode()
+        lengths = {name: reader.read_column(len(offers)) for name in ["client_reference", "offer_key"]}
+        text = reader.read_compressed()
+        for offer in offers:
+            offer |= {name: text.read(next(column)).decode() for name, column in lengths.items()}
 
     version = post_revision = 0
     for entry, tag in zip(entries, tags, strict=True):

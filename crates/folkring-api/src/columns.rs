@@ -2,12 +2,14 @@
 //!
 //! [`Decoder`] reads both. [`Encoder`] writes `OfferColumns`, and [`folkring_compact::Encoder`] the compact encoding.
 
-pub use folkring_book::columns::Encoder;
-use folkring_book::columns::HAS_TERMS_FLAG;
+mod encoder;
+
 use folkring_book::{Good, MemberId, Offer, OfferChange, OfferId, OfferStatus, Revision, Want};
 pub use folkring_compact as compact;
 use prost::Message;
 
+pub use self::encoder::Encoder;
+use self::encoder::HAS_TERMS_FLAG;
 use crate::ConversionError;
 use crate::records::decode_status;
 use crate::v1::{OfferColumns, TermsColumns};
@@ -118,6 +120,7 @@ fn read_terms(terms: &TermsColumns, index: usize, first_want_index: usize) -> Of
         minimum_fill: terms.minimum_fills[index],
         expires_at: Some(terms.expires_at_ms[index]).filter(|unix_ms| *unix_ms != 0),
         client_reference: terms.client_references.get(index).map(Into::into).unwrap_or_default(),
+        offer_key: terms.offer_keys.get(index).map(Into::into).unwrap_or_default(),
         ..Offer::default()
     }
 }

@@ -15,11 +15,13 @@ prop_compose! {
         wants in vec(any::<(u32, u64, u64)>(), 1..4),
         expires_at in proptest::option::of(1..1u64 << 44),
         client_reference in "|.{1,16}",
+        offer_key in "|.{1,16}",
         status in proptest::sample::select(&OfferStatus::ALL),
     ) -> Offer {
         let [offer_id, version, member_id, quantity, filled_quantity, lot_size, minimum_fill] = numbers;
         let create_want = |(good, limit_give, limit_receive)| Want { good: Good(good), limit_give, limit_receive };
-        Offer { offer_key: Default::default(),
+        Offer {
+            offer_key: offer_key.into(),
             offer_id: OfferId(offer_id),
             version: Revision(version),
             member_id: MemberId(member_id),
@@ -104,9 +106,13 @@ proptest! {
 }
 
 #[test]
-fn public_prefix_omits_client_references() {
+fn public_prefix_omits_client_references_and_keys() {
     let mut encoder = Encoder::default();
-    encoder.push_offer(&Offer { client_reference: "order-1".into(), ..Offer::default() });
+    encoder.push_offer(&Offer {
+        client_reference: "order-1".into(),
+        offer_key: "key".into(),
+        ..Offer::default()
+    });
     let (columns, public_length) = encoder.take_columns();
     assert_eq!(decode_offers(&columns[..public_length]).unwrap(), [Offer::default()]);
 }

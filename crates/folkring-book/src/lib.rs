@@ -1,6 +1,5 @@
 //! Offers, clearing rules and the multi-version store. This crate does no I/O.
 
-pub mod columns;
 pub mod epoch;
 mod ids;
 pub mod limits;

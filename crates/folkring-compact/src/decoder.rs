@@ -2,13 +2,14 @@
 
 use std::hint::select_unpredictable;
 
-use folkring_book::limits::MAX_CLIENT_REFERENCE_BYTES;
+use folkring_book::limits::{MAX_CLIENT_REFERENCE_BYTES, MAX_OFFER_KEY_BYTES};
 use folkring_book::{
-    Good, MemberId, Offer, OfferChange, OfferId, OfferStatus, Revision, SLOT_COUNT, Slot, Want, Wants,
+    CompactString, Good, MemberId, Offer, OfferChange, OfferId, OfferStatus, Revision, SLOT_COUNT, Slot,
+    Want, Wants,
 };
 
 use crate::input::{Result, check_limit, take_varint};
-use crate::layout::{Column, Columns, ENTRY_COLUMNS, decode_difference, tag};
+use crate::layout::{Column, Columns, ENTRY_COLUMNS, TEXT_COLUMNS, decode_difference, tag};
 use crate::unpacking::Unpacker;
 use crate::{DecodeError, FORMAT_BYTE, MAX_ROW_COUNT};
 
@@ -17,7 +18,7 @@ use crate::{DecodeError, FORMAT_BYTE, MAX_ROW_COUNT};
 pub struct Decoder {
     /// Each has a 0 after its values, so that a cursor can load a value before it knows whether it is present.
     columns: Columns<Vec<u64>>,
-    references: String,
+    text: String,
     unpacker: Unpacker,
 }
 
@@ -30,7 +31,7 @@ impl Decoder {
         }
         self.read_columns(block)?;
         let columns = Columns(self.columns.0.each_ref().map(Vec::as_slice));
-        let mut cursor = Cursor { columns, references: &self.references };
+        let mut cursor = Cursor { columns, text: &self.text };
         let (mut version, mut post_revision) = (0_u64, 0);
         for &tag in self.get_values(Column::Tag) {
             let age = cursor.take_if(Column::Age, tag & tag::HAS_AGE);
@@ -65,8 +66,8 @@ impl Decoder {
                 minimum_fill: cursor.take_if(Column::MinimumFill, tag & tag::HAS_MINIMUM_FILL),
                 expires_at: Some(cursor.take_if(Column::ExpiresAt, tag & tag::HAS_EXPIRY))
                     .filter(|&time| time != 0),
-                client_reference: cursor.take_reference(),
-                offer_key: Default::default(),
+                client_reference: cursor.take_text(Column::ReferenceLength),
+                offer_key: cursor.take_text(Column::KeyLength),
                 status,
             }));
         }
@@ -121,8 +122,8 @@ impl Decoder {
         self.read_column(input, Column::WantGood, want_count as usize)?;
         self.read_column(input, Column::LimitGive, limit_give_count as usize)?;
         self.read_column(input, Column::LimitReceive, want_count as usize)?;
-        self.references.clear();
-        if input.is_empty() { Ok(()) } else { self.read_references(input) }
+        self.text.clear();
+        if input.is_empty() { Ok(()) } else { self.read_text(input) }
     }
 
     /// Returns the number of all alternatives, and of those with a `limit_give` of their own.
@@ -143,20 +144,26 @@ impl Decoder {
         (want_count, limit_give_count)
     }
 
-    fn read_references(&mut self, input: &mut &[u8]) -> Result<()> {
-        self.read_column(input, Column::ReferenceLength, self.get_values(Column::MemberId).len())?;
+    fn read_text(&mut self, input: &mut &[u8]) -> Result<()> {
         let mut total_length = 0;
-        for &length in self.get_values(Column::ReferenceLength) {
-            total_length += check_limit("client_reference length", length, MAX_CLIENT_REFERENCE_BYTES)?;
+        for (column, name, max_length) in [
+            (Column::ReferenceLength, "client_reference length", MAX_CLIENT_REFERENCE_BYTES),
+            (Column::KeyLength, "offer_key length", MAX_OFFER_KEY_BYTES),
+        ] {
+            self.read_column(input, column, self.get_values(Column::MemberId).len())?;
+            for &length in self.get_values(column) {
+                total_length += check_limit(name, length, max_length)?;
+            }
         }
-        let mut bytes = std::mem::take(&mut self.references).into_bytes();
+        let mut bytes = std::mem::take(&mut self.text).into_bytes();
         self.unpacker.read_compressed(input, &mut bytes, total_length)?;
-        let create_error = || DecodeError("a client_reference is not UTF-8".into());
-        self.references = String::from_utf8(bytes).map_err(|_| create_error())?;
-        let mut end = 0;
-        for &length in self.get_values(Column::ReferenceLength) {
-            end += length as usize;
-            self.references.is_char_boundary(end).then_some(()).ok_or_else(create_error)?;
+        let create_error = || DecodeError("a client_reference or offer_key is not UTF-8".into());
+        self.text = String::from_utf8(bytes).map_err(|_| create_error())?;
+        let ([reference_lengths, key_lengths], mut end) =
+            (TEXT_COLUMNS.map(|column| self.get_values(column)), 0);
+        for length in reference_lengths.iter().zip(key_lengths).flat_map(<[_; 2]>::from) {
+            end += *length as usize;
+            self.text.is_char_boundary(end).then_some(()).ok_or_else(create_error)?;
         }
         Ok(())
     }
@@ -165,7 +172,7 @@ impl Decoder {
 /// The unread values of a block whose lengths have been checked.
 struct Cursor<'a> {
     columns: Columns<&'a [u64]>,
-    references: &'a str,
+    text: &'a str,
 }
 
 impl<'a> Cursor<'a> {
@@ -214,12 +221,13 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline(always)]
-    fn take_reference(&mut self) -> folkring_book::CompactString {
-        if self.references.is_empty() {
-            return Default::default();
+    fn take_text(&mut self, length_column: Column) -> CompactString {
+        if self.text.is_empty() {
+            return CompactString::default();
         }
-        let (length, reference) = (self.take_value(Column::ReferenceLength) as usize, self.references);
-        self.references = &reference[length..];
-        reference[..length].into()
+        let length = self.take_value(length_column) as usize;
+        let text;
+        (text, self.text) = self.text.split_at(length);
+        text.into()
     }
 }

@@ -3,7 +3,7 @@
 use folkring_book::varint::append_varints;
 use folkring_book::{Offer, OfferChange, OfferId, OfferStatus, Revision, Want};
 
-use crate::layout::{Column, Columns, ENTRY_COLUMNS, WANT_COLUMNS, encode_difference, tag};
+use crate::layout::{Column, Columns, ENTRY_COLUMNS, TEXT_COLUMNS, WANT_COLUMNS, encode_difference, tag};
 use crate::packing::Packer;
 use crate::{FORMAT_BYTE, MAX_ROW_COUNT};
 
@@ -14,7 +14,8 @@ const MIN_EXTRA_WANT_COUNT: usize = 32;
 #[derive(Default)]
 pub struct Encoder {
     columns: Columns<Vec<u64>>,
-    references: Vec<u8>,
+    /// An offer's key follows its reference, which it often equals.
+    text: Vec<u8>,
     previous_version: u64,
     previous_post_revision: u64,
     packer: Packer,
@@ -89,9 +90,11 @@ impl Encoder {
         } else {
             tag |= tag::HAS_LIMIT_GIVES;
         }
-        columns[Column::ReferenceLength].push(offer.client_reference.len() as u64);
-        if !offer.client_reference.is_empty() {
-            self.references.extend_from_slice(offer.client_reference.as_bytes());
+        for (column, text) in TEXT_COLUMNS.into_iter().zip([&offer.client_reference, &offer.offer_key]) {
+            columns[column].push(text.len() as u64);
+            if !text.is_empty() {
+                self.text.extend_from_slice(text.as_bytes());
+            }
         }
         self.push_entry(offer.offer_id, offer.version, offer.filled_quantity, tag);
     }
@@ -131,7 +134,7 @@ impl Encoder {
         (self.previous_version, self.previous_post_revision) = (version, post_revision);
     }
 
-    /// Returns the block, and the length of its prefix that is the same block without client references.
+    /// Returns the block, and the length of its prefix that is the same block without client references and keys.
     /// A block without entries is empty.
     pub fn take_block(&mut self) -> (Vec<u8>, usize) {
         let (entry_count, row_count) = (self.count_entries(), self.count_rows());
@@ -139,7 +142,7 @@ impl Encoder {
         if entry_count == 0 {
             return Default::default();
         }
-        let Self { columns, packer, references, .. } = self;
+        let Self { columns, packer, text, .. } = self;
         let has_lists =
             columns[Column::WantGood].len() >= columns[Column::MemberId].len() + MIN_EXTRA_WANT_COUNT;
         let mut block = Vec::with_capacity(64 + 16 * row_count);
@@ -151,12 +154,14 @@ impl Encoder {
             packer.append_column(&mut block, &mut columns[column], has_lists);
         }
         let public_length = block.len();
-        if !references.is_empty() {
-            packer.append_column(&mut block, &mut columns[Column::ReferenceLength], false);
-            packer.append_compressed(&mut block, references);
+        if !text.is_empty() {
+            for column in TEXT_COLUMNS {
+                packer.append_column(&mut block, &mut columns[column], false);
+            }
+            packer.append_compressed(&mut block, text);
         }
-        columns[Column::ReferenceLength].clear();
-        references.clear();
+        TEXT_COLUMNS.into_iter().for_each(|column| columns[column].clear());
+        text.clear();
         (self.previous_version, self.previous_post_revision) = (0, 0);
         // Gateways retain blocks, and account for their length.
         block.shrink_to_fit();

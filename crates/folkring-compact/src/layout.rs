@@ -41,6 +41,7 @@ pub enum Column {
     LimitGive,
     LimitReceive,
     ReferenceLength,
+    KeyLength,
 }
 
 /// The columns that have a value for each entry with a certain tag bit.
@@ -59,8 +60,11 @@ pub const ENTRY_COLUMNS: [(Column, u64); 11] = [
 ];
 pub const WANT_COLUMNS: [Column; 3] = [Column::WantGood, Column::LimitGive, Column::LimitReceive];
 
+/// The lengths of the texts that a solver must not see.
+pub const TEXT_COLUMNS: [Column; 2] = [Column::ReferenceLength, Column::KeyLength];
+
 #[derive(Default)]
-pub struct Columns<T>(pub [T; Column::ReferenceLength as usize + 1]);
+pub struct Columns<T>(pub [T; Column::KeyLength as usize + 1]);
 
 impl<T> Index<Column> for Columns<T> {
     type Output = T;

@@ -85,7 +85,7 @@ impl Generator {
         }
         let quantity = self.draw_value();
         OfferChange::Whole(Offer {
-            offer_key: Default::default(),
+            offer_key: "k".repeat(self.draw_value() as usize % 65).into(),
             offer_id,
             version,
             member_id,
@@ -116,7 +116,7 @@ fn random_entries_round_trip_with_and_without_references() {
         assert_eq!(decode_block(&mut decoder, &block).unwrap(), changes, "seed {seed}");
         for change in &mut changes {
             if let OfferChange::Whole(offer) = change {
-                offer.client_reference.clear();
+                (offer.client_reference, offer.offer_key) = Default::default();
             }
         }
         assert_eq!(decode_block(&mut decoder, &block[..public_length]).unwrap(), changes, "seed {seed}");
@@ -193,8 +193,9 @@ fn hostile_blocks_are_refused_with_the_cause() {
         (append_frame(build_block(1, &[], &[3, 0, 1]), &vec![0; 1 << 24]), "Zstandard frame of 1 bytes"),
         (append_frame(build_block(2, &[], &[3, 0, 1]), &[0]), "Zstandard frame has 1 bytes, expected 2"),
         (build_block(1, &one_offer, &[0, 1 << 40, 0]), "client_reference length"),
-        (append_frame(build_block(1, &one_offer, &[0, 1, 0]), &[255]), "not UTF-8"),
-        (append_frame(build_block(2, &one_offer, &[0, 1, 0]), "é".as_bytes()), "not UTF-8"),
+        (build_block(1, &one_offer, &[0, 0, 0, 0, 65, 0]), "offer_key length 65"),
+        (append_frame(build_block(1, &one_offer, &[0, 1, 0, 0, 0, 0]), &[255]), "not UTF-8"),
+        (append_frame(build_block(1, &one_offer, &[0, 1, 0, 0, 1, 0]), "é".as_bytes()), "not UTF-8"),
     ] {
         let error = decode_block(&mut Decoder::default(), &block).unwrap_err().to_string();
         assert!(error.contains(expected), "{error:?} lacks {expected:?}");

@@ -16,10 +16,13 @@ use crate::support::*;
 async fn post_offers(api: &Api) -> Vec<Offer> {
     let writes = (0..1_000).map(|tag| {
         let member_id = if tag % 2 == 0 { 1 } else { tag };
-        let post = create_post(
-            json!({ "member_id": member_id, "give_good": 10 + tag % 3, "client_reference": "private" }),
-        );
-        v1::TaggedWrite { tag, operation: Some(Operation::Post(from_value(post).unwrap())) }
+        let put = create_post(json!({
+            "member_id": member_id,
+            "give_good": 10 + tag % 3,
+            "client_reference": "private",
+            "offer_key": format!("key-{tag}"),
+        }));
+        v1::TaggedWrite { tag, operation: Some(Operation::Put(from_value(put).unwrap())) }
     });
     let batch = v1::WriteBatch { writes: writes.collect(), send_time_us: None };
     let batches = api.create_stub().stream_writes(stream::iter([batch])).await.unwrap().into_inner();
@@ -58,7 +61,8 @@ async fn every_encoding_has_the_same_offers_with_any_filter_and_token() {
             let matching =
                 offers.iter().filter(|offer| goods.is_empty() || goods.contains(&offer.give_good.0));
             let expected = Vec::from_iter(matching.map(|offer| {
-                OfferChange::Whole(Offer { client_reference: reference.into(), ..offer.clone() })
+                let offer_key = if reference.is_empty() { "".into() } else { offer.offer_key.clone() };
+                OfferChange::Whole(Offer { client_reference: reference.into(), offer_key, ..offer.clone() })
             }));
             let request = v1::StreamSnapshotRequest {
                 include_client_references: true,

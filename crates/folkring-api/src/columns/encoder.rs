@@ -1,15 +1,16 @@
-//! Writes the API's `OfferColumns` message: shards for snapshots, and gateways for the feed.
+//! Writes the API's `OfferColumns` message, for a subscriber that has not requested the compact encoding.
 //!
-//! Each column is kept in its final protobuf bytes, so a value is encoded in one step. The tests of `folkring-api`
-//! compare the result with the schema.
+//! Each column is kept in its final protobuf bytes, so a value is encoded in one step. The tests compare
+//! the result with the schema.
 
-use crate::varint::append_varints;
-use crate::{Offer, OfferChange, OfferId, OfferStatus, Revision, Want};
+use folkring_book::varint::append_varints;
+use folkring_book::{Offer, OfferChange, OfferId, OfferStatus, Revision, Want};
 
 /// Set in an entry's flags if the terms columns have a row for it.
-pub const HAS_TERMS_FLAG: u8 = 128;
+pub(super) const HAS_TERMS_FLAG: u8 = 128;
 const TERMS_FIELD_NUMBER: u64 = 5;
-const CLIENT_REFERENCES_FIELD_NUMBER: u64 = 11;
+/// `client_references` and `offer_keys`.
+const TEXT_FIELD_NUMBERS: [u64; 2] = [11, 12];
 
 /// Accumulates entries. Its buffers are reused after [`Encoder::take_columns`].
 #[derive(Default)]
@@ -18,10 +19,10 @@ pub struct Encoder {
     entry_columns: [Vec<u8>; 4],
     /// Fields 1 to 10 of `TermsColumns`.
     terms_columns: [Vec<u8>; 10],
-    /// The elements of `TermsColumns.client_references`, with their keys.
-    references: Vec<u8>,
-    /// Offers since the last one with a reference.
-    omitted_reference_count: usize,
+    /// The elements of both text columns, with their field headers.
+    texts: Vec<u8>,
+    /// For each text column, the offers since the last one with a text.
+    omitted_text_counts: [usize; 2],
     want_count: usize,
     previous_offer_id: OfferId,
     previous_version: Revision,
@@ -124,18 +125,19 @@ impl Encoder {
             push_value(gives, want.limit_give);
             push_value(receives, want.limit_receive);
         }
-        if offer.client_reference.is_empty() {
-            self.omitted_reference_count += 1;
-        } else {
-            self.push_reference(&offer.client_reference);
-        }
+        self.push_text(0, &offer.client_reference);
+        self.push_text(1, &offer.offer_key);
     }
 
-    fn push_reference(&mut self, reference: &str) {
-        let omitted = std::iter::repeat_n("", std::mem::take(&mut self.omitted_reference_count));
-        for reference in omitted.chain([reference]) {
-            append_field_header(&mut self.references, CLIENT_REFERENCES_FIELD_NUMBER, reference.len());
-            self.references.extend_from_slice(reference.as_bytes());
+    #[inline(always)]
+    fn push_text(&mut self, column_index: usize, text: &str) {
+        let omitted_count = &mut self.omitted_text_counts[column_index];
+        if text.is_empty() {
+            return *omitted_count += 1;
+        }
+        for text in std::iter::repeat_n("", std::mem::take(omitted_count)).chain([text]) {
+            append_field_header(&mut self.texts, TEXT_FIELD_NUMBERS[column_index], text.len());
+            self.texts.extend_from_slice(text.as_bytes());
         }
     }
 
@@ -150,24 +152,23 @@ impl Encoder {
     }
 
     /// Returns an encoded `OfferColumns`, and the length of its prefix that is the same message without client
-    /// references. These follow in a second occurrence of `terms`, which protobuf merges with the first.
+    /// references and keys. These follow in a second occurrence of `terms`, which protobuf merges with the first.
     pub fn take_columns(&mut self) -> (Vec<u8>, usize) {
         let terms_length = count_field_bytes(&self.terms_columns);
-        let mut message = Vec::with_capacity(
-            count_field_bytes(&self.entry_columns) + terms_length + self.references.len() + 24,
-        );
+        let mut message =
+            Vec::with_capacity(count_field_bytes(&self.entry_columns) + terms_length + self.texts.len() + 24);
         append_fields(&mut message, &self.entry_columns);
         if terms_length > 0 {
             append_field_header(&mut message, TERMS_FIELD_NUMBER, terms_length);
             append_fields(&mut message, &self.terms_columns);
         }
         let public_length = message.len();
-        if !self.references.is_empty() {
-            append_field_header(&mut message, TERMS_FIELD_NUMBER, self.references.len());
-            message.append(&mut self.references);
+        if !self.texts.is_empty() {
+            append_field_header(&mut message, TERMS_FIELD_NUMBER, self.texts.len());
+            message.append(&mut self.texts);
         }
         self.entry_columns.iter_mut().chain(&mut self.terms_columns).for_each(Vec::clear);
-        (self.omitted_reference_count, self.want_count) = (0, 0);
+        (self.omitted_text_counts, self.want_count) = Default::default();
         (self.previous_offer_id, self.previous_version) = Default::default();
         (message, public_length)
     }
