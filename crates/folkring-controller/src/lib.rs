@@ -216,7 +216,7 @@ impl Controller {
         for (&node_id, spec) in &state.map.nodes {
             let Some(node_health) = health.get_report(context, node_id) else {
                 let silence = previous_silences.get(&node_id).copied().unwrap_or_default();
-                self.silences.insert(node_id, silence + context.settings.health_interval());
+                self.silences.insert(node_id, silence);
                 continue;
             };
             // A new node has not measured its machine for as long as the older ones.
@@ -248,10 +248,8 @@ impl Controller {
         }
         assessment.slow_machines =
             self.machine_detectors.find_slow_machines(context, &state.map, &assessment.machine_delays);
-        // With a shorter delay, each new node would be replaced before its first report.
-        let delay = context.settings.replacement_delay().max(context.settings.health_timeout());
         let had_silences = !self.silences.is_empty();
-        assessment.dead_nodes = select_dead_nodes(&state.map, &mut self.silences, delay);
+        assessment.dead_nodes = select_dead_nodes(context, &state.map, &mut self.silences);
         self.observed_duration += context.settings.health_interval();
         if had_silences && self.silences.is_empty() {
             self.observed_duration = Duration::ZERO;
@@ -267,16 +265,18 @@ impl Controller {
 
 /// When most machines are silent, the cluster is starting or this leader is cut off, so the time does not count.
 fn select_dead_nodes(
+    context: &Context,
     map: &ClusterMap,
     silences: &mut BTreeMap<NodeId, Duration>,
-    mut delay: Duration,
 ) -> BTreeSet<NodeId> {
     let silent_machines: BTreeSet<_> = silences.keys().map(|node_id| map.nodes[node_id].machine_id).collect();
     if silent_machines.len() * 2 > map.machines.len() {
         silences.clear();
     }
-    if silent_machines.len() * 4 > map.machines.len() {
-        delay *= LARGE_OUTAGE_DELAY_FACTOR;
-    }
+    // A longer delay instead would end with the first machines that return, and make the others dead at once.
+    let divisor = if silent_machines.len() * 4 > map.machines.len() { LARGE_OUTAGE_DELAY_FACTOR } else { 1 };
+    silences.values_mut().for_each(|silence| *silence += context.settings.health_interval() / divisor);
+    // With a shorter delay, each new node would be replaced before its first report.
+    let delay = context.settings.replacement_delay().max(context.settings.health_timeout());
     silences.iter().filter(|&(_, &silence)| silence >= delay).map(|(&node_id, _)| node_id).collect()
 }
