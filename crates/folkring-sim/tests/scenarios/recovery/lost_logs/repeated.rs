@@ -175,6 +175,8 @@ fn workload_is_kept_if_a_shard_missed_the_previous_generation_and_has_no_stored_
             fixture.run_workload(150, MILLISECOND);
             let lagging = fixture.get_replicas();
             if lagging_request_count > 0 {
+                // Only another shard can prove that the last synced write was committed, so that write must touch one.
+                expect_commit(fixture.execute_proposal(None));
                 fixture.stall_machine_logs();
                 block_log(fixture, lagging.into());
                 fixture.run_workload(lagging_request_count, MILLISECOND);

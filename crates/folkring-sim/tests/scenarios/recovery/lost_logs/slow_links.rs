@@ -78,15 +78,17 @@ fn each_page_of_the_first_snapshot_is_sent_once_over_a_slow_connection() {
     commit_unconfirmed_posts(fixture, 130);
     lose_all_logs(fixture);
     fixture.cluster.accept_surviving_disks();
-    let mut page_count = 0;
+    let mut page_sizes = Vec::new();
     for _ in 0..6 {
         fixture.intercept_messages(MessageFate::Hold, |envelope| carries_snapshot(&envelope.message));
         fixture.run_for(2 * SECOND);
         for envelope in fixture.cluster.network.take_held_messages() {
-            page_count += usize::from(encode_value(&envelope.message).len() > 100_000);
+            page_sizes.extend(Some(encode_value(&envelope.message).len()).filter(|&size| size > 100_000));
             fixture.cluster.deliver_message(envelope);
         }
     }
-    assert_eq!(page_count, 6, "each of two followers needs three pages");
+    // The posts have 2.65 MB, and the number of pages depends on how they were divided into entries.
+    let bytes_per_follower = page_sizes.iter().sum::<usize>() / 2;
+    assert!(page_sizes.len() >= 4 && (2_550_000..2_700_000).contains(&bytes_per_follower), "{page_sizes:?}");
     fixture.recover_and_verify();
 }

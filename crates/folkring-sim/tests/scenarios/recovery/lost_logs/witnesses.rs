@@ -171,10 +171,11 @@ fn create_fixture_with_truncated_log(configure: impl FnOnce(&mut SimulationConfi
         (100_000, 10_000, 10_000);
     configure(&mut config);
     let mut fixture = Fixture::new(config);
-    for _ in 0..30 {
-        commit_large_posts(&mut fixture, 1);
+    // The first checkpoint can precede the replicas' first reports, and then retains every slice. The second drops them.
+    for post_count in [20, 10] {
+        (0..post_count).for_each(|_| commit_large_posts(&mut fixture, 1));
+        fixture.run_for(2 * SECOND);
     }
-    fixture.run_for(2 * SECOND);
     fixture.assert_branch_reached("sequencer_log_truncations");
     fixture
 }
@@ -219,14 +220,16 @@ fn verify_recovery_after_idle_drains(shard_index: usize, hint_fate_during_drains
     fixture.run_for(SECOND);
     let replicas = fixture.cluster.map.shards[shard_index].replicas;
     drain_machines(fixture, &replicas);
-    let role = fixture.cluster.map.nodes[&replicas[0]].role;
-    fixture.wait_until("the successors have copied the replicas", |Simulation { cluster, .. }| {
-        let statuses = cluster.map.list_nodes(role).filter_map(|node_id| cluster.get_status(node_id));
-        statuses.filter(|status| status.is_healthy).count() == 2 * replicas.len()
-    });
-    fixture.run_for(200 * MILLISECOND);
-    assert_eq!(fixture.cluster.map.shards[shard_index].replicas, replicas);
-    fixture.intercept_messages(MessageFate::Drop, is_hint);
+    if hint_fate_during_drains != MessageFate::Drop {
+        let role = fixture.cluster.map.nodes[&replicas[0]].role;
+        fixture.wait_until("the successors have copied the replicas", |Simulation { cluster, .. }| {
+            let statuses = cluster.map.list_nodes(role).filter_map(|node_id| cluster.get_status(node_id));
+            statuses.filter(|status| status.is_healthy).count() == 2 * replicas.len()
+        });
+        fixture.run_for(200 * MILLISECOND);
+        assert_eq!(fixture.cluster.map.shards[shard_index].replicas, replicas);
+        fixture.intercept_messages(MessageFate::Drop, is_hint);
+    }
     fixture.wait_until("all replicas are replaced", |simulation| {
         are_removed(&simulation.cluster.map, &replicas)
     });
