@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use folkring_role::Context;
-use folkring_wire::credit::{Demand, Grant};
+use folkring_wire::credit::{Baseline, Demand, Grant};
 use folkring_wire::{Instant, Settings};
 
 use crate::controller::{
@@ -44,7 +44,7 @@ impl CreditAccount {
             grant: Grant {
                 credit_count: 4 * settings.min_in_flight_requests as u64,
                 lease_us: QUEUE_DELAY.as_micros() as u64,
-                base_latency_us: 0,
+                baseline: Baseline::default(),
             },
             ..Self::default()
         }
@@ -56,7 +56,7 @@ impl CreditAccount {
     }
 
     fn get_target_latency(&self) -> Duration {
-        compute_target_latency(Duration::from_micros(self.grant.base_latency_us))
+        compute_target_latency(Duration::from_micros(self.grant.baseline.latency_us))
     }
 
     /// The weight at which a batch takes no more waiting writes, `interval` after the previous one.
@@ -141,8 +141,7 @@ impl CreditAccount {
     pub fn take_demand(&mut self, queued_weight: usize) -> Demand {
         Demand {
             weight: (self.held_count as f64 / (1.0 + self.extra_share)).ceil() as u64 + queued_weight as u64,
-            has_backlog: queued_weight > 0,
-            base_latency_us: self.grant.base_latency_us,
+            baseline: self.grant.baseline,
             ..std::mem::take(&mut self.completions)
         }
     }
@@ -156,7 +155,11 @@ mod tests {
 
     #[test]
     fn batch_takes_a_third_of_the_credits_unless_batches_are_rare() {
-        let grant = Grant { credit_count: 100, lease_us: 0, base_latency_us: 10_000 };
+        let grant = Grant {
+            credit_count: 100,
+            lease_us: 0,
+            baseline: Baseline { weight_per_s: 0, latency_us: 10_000 },
+        };
         let account = CreditAccount { grant, ..Default::default() };
         let limits =
             [0, 5, 10, 20].map(|interval_ms| account.compute_batch_limit(Duration::from_millis(interval_ms)));
@@ -165,7 +168,11 @@ mod tests {
 
     #[test]
     fn only_full_turns_add_credits_and_are_subtracted_from_the_latency() {
-        let grant = Grant { credit_count: 100, lease_us: 0, base_latency_us: 10_000 };
+        let grant = Grant {
+            credit_count: 100,
+            lease_us: 0,
+            baseline: Baseline { weight_per_s: 0, latency_us: 10_000 },
+        };
         let (mut account, mut now) = (CreditAccount { grant, ..Default::default() }, Instant(0));
         // Two turns of 100 ms are five times the target latency of 40 ms.
         for (is_full, expected_count, expected_ms) in [(false, 100, 250), (true, 600, 50), (false, 100, 250)]
@@ -187,7 +194,7 @@ mod tests {
     fn credits_return_by_lease_until_the_leader_has_been_silent_for_a_second() {
         let context = &mut build_context(Role::Gateway, Settings::default());
         let mut account = CreditAccount::new(&context.settings);
-        account.grant = Grant { credit_count: 10, lease_us: 100_000, base_latency_us: 0 };
+        account.grant = Grant { credit_count: 10, lease_us: 100_000, baseline: Baseline::default() };
         let mut admitted_counts = [0; 3];
         for now_ms in 0..3_000 {
             context.now = Instant(now_ms * 1_000);

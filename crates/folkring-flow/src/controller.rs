@@ -12,15 +12,16 @@ use std::time::Duration;
 
 use folkring_role::Context;
 use folkring_role::pacing::SATURATED_LOAD_PERCENT;
-use folkring_wire::credit::{Demand, Grant};
+use folkring_wire::credit::{Baseline, Demand, Grant};
 use folkring_wire::{Instant, NodeId};
 
 use crate::CreditDivider;
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
 const HISTORY_DURATION: Duration = Duration::from_secs(2);
-/// A new leader grants nothing for this long, so its predecessor's grants remain while the backlog of the election clears.
-const WARMUP_DURATION: Duration = Duration::from_secs(1);
+/// A new leader counts its predecessor's [`Baseline`] as a sample of this length. The first leader has none, and leaves
+/// the gateways their initial credits for this long.
+const INHERITED_DURATION: Duration = Duration::from_secs(1);
 /// The queue that a saturated cluster keeps, and in which cancels wait too. Results cluster more
 /// on a long path, so there it is up to the maximum.
 pub const QUEUE_DELAY: Duration = Duration::from_millis(30);
@@ -29,8 +30,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(70);
 pub(crate) const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
 /// A write takes about this many ticks without any queue.
 pub(crate) const BASE_LATENCY_TICKS: u32 = 3;
-/// A latency above the target is a queue if a role is saturated, or if it has risen within these bounds in each of this
-/// many samples. A longer round trip raises it in a few large steps.
+/// A latency above the target is a queue if it has risen within these bounds in each of this many samples. A longer round
+/// trip or a slower commit raises it in a few large steps, also on a busy machine.
 const MIN_LATENCY_RISE: Duration = Duration::from_millis(3);
 const MAX_LATENCY_RISE: Duration = Duration::from_millis(40);
 const RISING_SAMPLE_COUNT: usize = 6;
@@ -82,7 +83,9 @@ impl Estimate {
 
 pub struct CreditController {
     divider: CreditDivider,
-    warmup_end: Instant,
+    /// The highest that the demands have repeated, until the first result arrives.
+    inherited_baseline: Option<Baseline>,
+    first_grant_at: Instant,
     samples: VecDeque<Sample>,
     sample_start: Instant,
     estimate: Estimate,
@@ -93,8 +96,6 @@ pub struct CreditController {
     /// Since when the latency has also been far above the target. The queues are then drained, and a latency that
     /// remains is the new base latency.
     excess_since: Option<Instant>,
-    /// The previous leader's base latency, and until when it counts.
-    inherited_latency: (Option<Duration>, Instant),
     /// Set while the load exceeds the plan or saturates a role. A drain does not empty every queue, so the base latency
     /// would keep rising.
     base_latency_limit: Option<Duration>,
@@ -108,14 +109,14 @@ impl CreditController {
     pub fn new(now: Instant) -> Self {
         Self {
             divider: CreditDivider::default(),
-            warmup_end: now + WARMUP_DURATION,
+            inherited_baseline: Some(Baseline::default()),
+            first_grant_at: now + INHERITED_DURATION,
             samples: VecDeque::new(),
             sample_start: now,
             estimate: Estimate::default(),
             limited_times: None,
             is_congested: false,
             excess_since: None,
-            inherited_latency: (None, now + HISTORY_DURATION),
             base_latency_limit: None,
             ordinary_weight_per_s: 0.0,
             overloaded_until: now,
@@ -153,8 +154,8 @@ impl CreditController {
         replica_lag: Duration,
     ) {
         self.divider.record_demand(context.now, proxy, demand);
-        if self.samples.is_empty() && demand.base_latency_us > 0 {
-            self.inherited_latency.0 = Some(Duration::from_micros(demand.base_latency_us));
+        if self.inherited_baseline.is_some_and(|baseline| demand.baseline > baseline) {
+            self.inherit_baseline(demand.baseline);
         }
         if context.now >= self.sample_start + SAMPLE_PERIOD && self.divider.completions.completed_weight > 0 {
             let limit =
@@ -167,19 +168,32 @@ impl CreditController {
                 self.estimate.base_latency.max(context.get_tick_length() * (BASE_LATENCY_TICKS - 1));
             self.detect_congestion(context.now, load_percent);
         }
-        // The previous leader may have been draining its queue.
-        if demand.has_backlog && self.samples.len() > 1 {
-            self.warmup_end = context.now;
-        }
         let total = self.compute_total_grant(context, load_percent, replica_lag);
         context.set_gauge("sequencer_base_latency_us", self.estimate.base_latency.as_micros() as u64);
         context.set_gauge("sequencer_credits", total.credit_count);
-        self.grant = (context.now >= self.warmup_end).then(|| self.divider.divide_grant(total));
+        self.grant = (context.now >= self.first_grant_at).then(|| self.divider.divide_grant(total));
+    }
+
+    fn inherit_baseline(&mut self, baseline: Baseline) {
+        let start = Instant(self.sample_start.0.saturating_sub(INHERITED_DURATION.as_micros() as u64));
+        let (weight_per_s, latency) =
+            (baseline.weight_per_s as f64, Duration::from_micros(baseline.latency_us));
+        let completed_weight = (weight_per_s * self.sample_start.duration_since(start).as_secs_f64()) as u64;
+        self.samples = [Sample { start, completed_weight, latency, mean_latency: latency }].into();
+        self.estimate = Estimate {
+            mean_weight_per_s: weight_per_s,
+            peak_weight_per_s: weight_per_s,
+            latency,
+            base_latency: latency,
+        };
+        (self.inherited_baseline, self.ordinary_weight_per_s) = (Some(baseline), weight_per_s);
+        self.first_grant_at = start;
     }
 
     fn add_sample(&mut self, now: Instant) {
         let Demand { completed_weight, latency_sum_us, .. } = self.divider.take_demand(now);
         let latency = Duration::from_micros(latency_sum_us / completed_weight);
+        self.inherited_baseline = None;
         self.samples.retain(|sample| now < sample.start + HISTORY_DURATION);
         self.samples.push_back(Sample {
             start: std::mem::replace(&mut self.sample_start, now),
@@ -189,12 +203,10 @@ impl CreditController {
         });
         let (_, mean_latency) = self.measure_results(latency);
         self.samples.back_mut().expect("a sample was added").mean_latency = mean_latency;
-        let inherited_latency = self.inherited_latency.0.filter(|_| now < self.inherited_latency.1);
         let base_latency = self
             .samples
             .iter()
             .map(|sample| sample.mean_latency)
-            .chain(inherited_latency)
             .chain(self.base_latency_limit)
             .fold(MAX_BASE_LATENCY, Duration::min);
         let (mean_weight_per_s, _) = self.measure_results(HISTORY_DURATION);
@@ -216,13 +228,7 @@ impl CreditController {
             })
             .count();
         self.is_congested = latency > self.estimate.compute_target_latency()
-            && (self.is_congested
-                || rise_count >= RISING_SAMPLE_COUNT
-                || load_percent >= SATURATED_LOAD_PERCENT
-                || latency > MAX_BASE_LATENCY);
-        if self.is_congested && rise_count >= RISING_SAMPLE_COUNT {
-            self.warmup_end = now;
-        }
+            && (self.is_congested || rise_count >= RISING_SAMPLE_COUNT || latency > MAX_BASE_LATENCY);
         let is_excessive = self.is_congested && latency > self.estimate.compute_target_latency() * 3 / 2;
         self.excess_since = is_excessive.then(|| self.excess_since.unwrap_or(now));
         let is_steady = self
@@ -239,7 +245,6 @@ impl CreditController {
             || self.excess_since.is_some_and(|since| now > since + 2 * (latency + SAMPLE_PERIOD))
         {
             self.samples.iter_mut().for_each(|sample| sample.mean_latency = latency);
-            self.inherited_latency.0 = None;
         }
     }
 
@@ -302,7 +307,10 @@ impl CreditController {
         Grant {
             credit_count: (credit_count * factor) as u64,
             lease_us: (lease_s.min(MAX_LEASE_S) * 1e6) as u64,
-            base_latency_us: base_latency.as_micros() as u64,
+            baseline: Baseline {
+                weight_per_s: mean_weight_per_s as u64,
+                latency_us: base_latency.as_micros() as u64,
+            },
         }
     }
 
@@ -351,6 +359,21 @@ mod tests {
             controller.record_demand(context, NodeId(1), account.take_demand(100_000), 0, Duration::ZERO);
         }
         assert_eq!(controller.grant().unwrap().credit_count, context.settings.min_in_flight_requests as u64);
+    }
+
+    /// The first results after the election are late and few.
+    #[test]
+    fn new_leader_continues_with_the_credits_of_its_predecessor() {
+        let context = &mut build_context(Role::Sequencer, Settings::default());
+        let mut controller = CreditController::new(Instant(5_000_000));
+        let baseline = Baseline { weight_per_s: 100_000, latency_us: 10_000 };
+        for now_ms in 5_000..5_120 {
+            context.now = Instant(now_ms * 1_000);
+            let demand = Demand { weight: 100, completed_weight: 1, latency_sum_us: 90_000, baseline };
+            controller.record_demand(context, NodeId(1), demand, 80, Duration::ZERO);
+            let grant = controller.grant().unwrap();
+            assert!((3_600..=4_000).contains(&grant.credit_count) && grant.lease_us < 25_000, "{grant:?}");
+        }
     }
 
     /// After a second without load, 20 writes per millisecond complete in 10 ms each.
@@ -404,7 +427,7 @@ mod tests {
             }
             assert!(!controller.exceeds_plan(context));
             let grant = controller.grant().unwrap();
-            assert!(expected_us.contains(&grant.base_latency_us), "{grant:?} at {load_percent}%");
+            assert!(expected_us.contains(&grant.baseline.latency_us), "{grant:?} at {load_percent}%");
         }
     }
 

@@ -45,8 +45,7 @@ impl CreditDivider {
     pub fn record_demand(&mut self, now: Instant, sender: NodeId, demand: Demand) {
         self.weights.insert(sender, (demand.weight, now));
         self.completions.completed_weight += demand.completed_weight;
-        self.completions.has_backlog |= demand.has_backlog;
-        self.completions.base_latency_us = demand.base_latency_us;
+        self.completions.baseline = self.completions.baseline.max(demand.baseline);
         self.completions.latency_sum_us += demand.latency_sum_us;
     }
 

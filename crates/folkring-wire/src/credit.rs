@@ -7,14 +7,12 @@ use serde::{Deserialize, Serialize};
 pub struct Demand {
     /// Of the writes that hold credits or wait for them.
     pub weight: u64,
-    /// Whether any write has waited for a credit since the last report.
-    pub has_backlog: bool,
     /// Of the writes that got their result since the last report.
     pub completed_weight: u64,
     /// Their times from admission to result, each multiplied by its weight.
     pub latency_sum_us: u64,
-    /// From the last grant. A leader that is elected in an overload could not measure it.
-    pub base_latency_us: u64,
+    /// From the last grant, for a new leader.
+    pub baseline: Baseline,
 }
 
 /// Replaces the recipient's previous grant.
@@ -22,7 +20,16 @@ pub struct Demand {
 pub struct Grant {
     pub credit_count: u64,
     pub lease_us: u64,
-    pub base_latency_us: u64,
+    pub baseline: Baseline,
+}
+
+/// The measurements from which a leader has computed its grants. Its successor continues from them, because the pause and
+/// the backlog of the election would distort its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Baseline {
+    /// The mean throughput of the whole cluster.
+    pub weight_per_s: u64,
+    pub latency_us: u64,
 }
 
 impl Grant {
