@@ -27,7 +27,7 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 /// and its stolen time take up to 3 s to show what leading costs.
 const CONFIRMATION_PERIOD_COUNT: u32 = 27;
 /// A leader is not judged at first, while it commits the backlog of its election.
-pub(crate) const MIN_TERM_DURATION: Duration = Duration::from_secs(1);
+const MIN_TERM_DURATION: Duration = Duration::from_secs(1);
 /// The pause after a handover that has not helped. It quadruples with each further one.
 const MIN_HANDOVER_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PAUSE_EXPONENT: u32 = 4;
@@ -75,6 +75,7 @@ pub(crate) struct Delays {
     /// At the last three ticks, oldest first.
     commit_indexes: [u64; 3],
     busy_until: Instant,
+    last_commit: (u64, Instant),
     /// Consecutive handovers that have not helped. Followers copy the leader's, so a successor inherits it.
     futile_handover_count: u8,
     leading_since: Instant,
@@ -85,7 +86,6 @@ pub(crate) struct Delays {
     has_scarce_credits: bool,
     /// When a round trip was last within `PROMPT_MARGIN`.
     prompt_at: Instant,
-    leader_load_percent: u8,
 }
 
 impl Delays {
@@ -107,7 +107,6 @@ impl Delays {
         }
         if is_from_leader {
             self.futile_handover_count = timing.futile_handover_count;
-            self.leader_load_percent = timing.load_percent;
         }
     }
 
@@ -115,8 +114,13 @@ impl Delays {
         now < self.prompt_at + QUEUE_DRAIN_INTERVAL
     }
 
-    pub fn is_leader_busy(&self) -> bool {
-        self.leader_load_percent >= BUSY_LOAD_PERCENT
+    pub fn quorum_delay(&self) -> Option<Duration> {
+        self.quorum_delay
+    }
+
+    /// Whether `Hello`s continue for long enough that each follower learns of their end in time.
+    pub fn will_stay_busy(&self, now: Instant) -> bool {
+        now + IDLE_TIMEOUT / 2 < self.busy_until
     }
 
     /// Leading may be what makes any voter slow.
@@ -145,6 +149,15 @@ impl Consensus {
 
     /// Fills in the [`Timing`] of the messages that are about to leave. Call it at the end of each poll.
     pub fn stamp_messages(&mut self, context: &mut Context) {
+        // A commit shows that a majority hears the leader, so no quorum can suspect it.
+        let commit_index = self.applied().index();
+        if self.delays.last_commit.0 != commit_index {
+            self.delays.last_commit = (commit_index, context.now);
+        }
+        let interval = context.get_busy_interval();
+        if self.is_leader() && context.is_due(self.delays.last_commit.1 + interval) {
+            self.send_due_hellos(context, interval);
+        }
         let Delays { ref mut links, quorum_delay, futile_handover_count, .. } = self.delays;
         for action in &mut context.actions {
             if let Action::Send { to, message: Message::Sequencer(message) } = action {
@@ -152,15 +165,24 @@ impl Consensus {
                 link.sent_at = context.now;
                 let (sent_at_us, reverse_transit_us) =
                     (context.now.0 as u32, link.take_transit_us(context.now));
-                message.timing = Timing {
-                    sent_at_us,
-                    reverse_transit_us,
-                    quorum_delay,
-                    futile_handover_count,
-                    load_percent: context.load_percent,
-                };
+                message.timing =
+                    Timing { sent_at_us, reverse_transit_us, quorum_delay, futile_handover_count };
             }
         }
+    }
+
+    /// While the log is busy, sends a `Hello` to each voter that has been sent nothing for `interval`.
+    pub(crate) fn send_due_hellos(&self, context: &mut Context, interval: Duration) {
+        if context.now >= self.delays.busy_until {
+            return;
+        }
+        for (&peer, link) in &self.delays.links {
+            let has_message = |action: &Action| matches!(action, Action::Send { to, message: Message::Sequencer(_) } if *to == peer);
+            if context.is_due(link.sent_at + interval) && !context.actions.iter().any(has_message) {
+                self.send_hello(context, peer);
+            }
+        }
+        context.request_poll(context.now + interval);
     }
 
     /// Runs at each tick of the election timer.
@@ -175,11 +197,8 @@ impl Consensus {
         let voters = self.membership.voters.iter().map(|voter| voter.node_id());
         let peers: Vec<_> = voters.filter(|&voter| is_busy && voter != context.node_id).collect();
         self.delays.links.retain(|peer, _| peers.contains(peer));
-        for &peer in &peers {
-            if now >= self.delays.links.entry(peer).or_default().sent_at + HELLO_INTERVAL {
-                self.send_hello(context, peer);
-            }
-        }
+        peers.iter().for_each(|&peer| _ = self.delays.links.entry(peer).or_default());
+        self.send_due_hellos(context, HELLO_INTERVAL);
         if now < self.delays.period_end {
             return;
         }
@@ -189,8 +208,6 @@ impl Consensus {
             Vec::from_iter(links.filter_map(|(&peer, link)| Some((link.round_trip.take_delay()?, peer))));
         round_trips.sort_unstable();
         let farthest = round_trips.get(peers.len().saturating_sub(1) / 2).map(|&(delay, _)| delay);
-        let to_leader = round_trips.iter().find(|&&(_, peer)| self.get_leader() == Some(peer));
-        self.compare_leader(context, [to_leader.map(|&(delay, _)| delay), farthest]);
         self.delays.quorum_delay =
             farthest.map(|delay| delay + estimate_saturation_delay(context) + estimate_host_delay(context));
         let quorum_delay_us = self.delays.quorum_delay.map_or(0, |delay| delay.as_micros() as u64);

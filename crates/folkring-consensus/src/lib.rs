@@ -9,8 +9,8 @@ mod catch_up;
 mod clock;
 pub mod completion;
 mod delays;
-mod deposition;
 pub mod durable_mark;
+mod failure_detector;
 mod forwarding;
 pub mod log;
 mod peers;
@@ -20,6 +20,7 @@ mod replication;
 mod snapshot_download;
 mod storage;
 mod superseded_id;
+mod takeover;
 mod timers;
 pub mod voter_changes;
 
@@ -33,7 +34,7 @@ use folkring_wire::batch::{CommittedBatch, LogGeneration};
 use folkring_wire::codec::{decode_value, encode_value};
 use folkring_wire::sequencer::entry::{AppliedState, EntryHeader};
 use folkring_wire::sequencer::membership::{Membership, RaftId};
-use folkring_wire::sequencer::message::{Body, Route, Sender, SequencerMessage};
+use folkring_wire::sequencer::message::{Body, Liveness, Route, Sender, SequencerMessage};
 use folkring_wire::{Message, NodeId};
 use raft::eraftpb::{Entry, MessageType};
 use raft::{ProgressState, Raft, StateRole};
@@ -42,15 +43,16 @@ use self::catch_up::CatchUpTimers;
 pub use self::clock::CLOCK_TOLERANCE_MS;
 use self::clock::{BoundedClock, JumpDetector};
 use self::delays::Delays;
-use self::deposition::Deposition;
 pub use self::durable_mark::DurableMark;
 use self::durable_mark::MarkQueue;
+use self::failure_detector::FailureDetector;
 use self::forwarding::chain::ChainSwitch;
 use self::log::{EntryLog, Vote, WrittenRecord};
 use self::peers::Peer;
 use self::recovery::Recovery;
 use self::snapshot_download::SnapshotDownload;
 use self::storage::{RaftStorage, build_tracker};
+use self::takeover::Takeover;
 use self::timers::{ELECTION_TICKS, Timers};
 
 /// Together these bound the bytes in flight to one follower.
@@ -78,7 +80,8 @@ pub struct Consensus {
     catch_up_timers: CatchUpTimers,
     chain_switch: ChainSwitch,
     delays: Delays,
-    deposition: Deposition,
+    failure_detector: FailureDetector,
+    takeover: Takeover,
     snapshot_download: Option<SnapshotDownload>,
     held_messages: VecDeque<HeldMessage>,
     /// The response to the message that is being handled may wait for the next tick.
@@ -115,7 +118,8 @@ impl Consensus {
             catch_up_timers: CatchUpTimers::default(),
             chain_switch: ChainSwitch::default(),
             delays: Delays::default(),
-            deposition: Deposition::default(),
+            failure_detector: FailureDetector::default(),
+            takeover: Takeover::default(),
             snapshot_download: None,
             held_messages: VecDeque::new(),
             may_delay_response: false,
@@ -225,11 +229,10 @@ impl Consensus {
             return;
         }
         self.observe_peer(context, sender);
-        let is_from_leader = self.get_leader() == Some(from)
-            && self.deposition.get_objection(context.now) != Some(self.term());
-        self.delays.record_message(context, from, timing, is_from_leader);
-        if sender.objection.is_some() {
-            self.count_objections(context);
+        self.delays.record_message(context, from, timing, self.get_leader() == Some(from));
+        if let Some(liveness) = sender.liveness.filter(|liveness| liveness.term >= self.term()) {
+            let quorum_delay = self.delays.quorum_delay().unwrap_or_default();
+            self.failure_detector.record_message(context, liveness, sender.tick_clock.clock_us, quorum_delay);
         }
         let is_for_this_incarnation = recipient_incarnation == Some(context.incarnation);
         let Some(body) = self.download_snapshot(context, sender, body) else { return };
@@ -237,7 +240,8 @@ impl Consensus {
             Body::Raft(message) => {
                 if let Some(message) = raft_codec::decode_message(*message, sender.raft_id)
                     .filter(|message| message.to == self.raft.id)
-                    && self.deposition.admit_message(context, sender, &message)
+                    && let Some(message) =
+                        self.filter_message(context, sender, is_for_this_incarnation, message)
                 {
                     self.may_delay_response = route.is_forwarded && route.may_delay_response;
                     self.admit_message(context, sender, is_for_this_incarnation, message);
@@ -388,22 +392,31 @@ impl Consensus {
         });
     }
 
-    fn build_message(&self, context: &Context, to: NodeId, body: Body) -> SequencerMessage {
+    fn describe_sender(&self, context: &Context) -> Sender {
         let bounded_clock = self.clock.read_ms(context);
+        Sender {
+            raft_id: self.raft_id(),
+            incarnation: context.incarnation,
+            is_recovering: self.is_recovering(),
+            is_disk_nearly_full: self.log().is_disk_nearly_full(),
+            log_end: self.get_log_end(),
+            liveness: self.is_leader().then(|| Liveness {
+                term: self.term(),
+                is_busy: self.delays.will_stay_busy(context.now),
+                backoff_ms: self.failure_detector.get_backoff_ms(context.now),
+            }),
+            suspected_term: self.takeover.get_suspected_term(),
+            bounded_clock,
+            wall_clock_lead_ms: context.wall_clock - bounded_clock,
+            tick_clock: context.tick_clock.create_sample(context.now),
+            stable_revision: self.stable_revision(),
+        }
+    }
+
+    fn build_message(&self, context: &Context, to: NodeId, body: Body) -> SequencerMessage {
         SequencerMessage {
             epoch: self.applied().position.revision.epoch(),
-            sender: Sender {
-                raft_id: self.raft_id(),
-                incarnation: context.incarnation,
-                is_recovering: self.is_recovering(),
-                is_disk_nearly_full: self.log().is_disk_nearly_full(),
-                log_end: self.get_log_end(),
-                objection: self.deposition.get_objection(context.now),
-                bounded_clock,
-                wall_clock_lead_ms: context.wall_clock - bounded_clock,
-                tick_clock: context.tick_clock.create_sample(context.now),
-                stable_revision: self.stable_revision(),
-            },
+            sender: self.describe_sender(context),
             recipient_incarnation: self.peers.get(&to).map(|peer| peer.sender.incarnation),
             route: Route::default(),
             timing: Default::default(),

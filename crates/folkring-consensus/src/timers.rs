@@ -42,6 +42,7 @@ pub(crate) struct Timers {
 impl Consensus {
     pub fn poll(&mut self, context: &mut Context) {
         self.update_clocks(context);
+        self.poll_takeover(context);
         let tick_interval = context.settings.election_timeout() / ELECTION_TICKS as u32;
         if self.timers.pacer.poll_periodic(context, tick_interval) {
             self.timers.tick_count += 1;
@@ -63,11 +64,10 @@ impl Consensus {
         }
     }
 
-    /// A closed connection to the leader starts an election early. If the leader is alive, the other voters
-    /// ignore the pre-vote.
+    /// A closed connection to the leader makes this follower suspect it at once.
     pub fn handle_link_down(&mut self, peer: NodeId) {
         if !self.is_leader() && self.get_leader() == Some(peer) {
-            self.expire_lease();
+            self.failure_detector.expire_deadline();
         }
     }
 
@@ -95,20 +95,25 @@ impl Consensus {
         if self.get_leader().is_none() && self.timers.tick_count % (ELECTION_TICKS / 2) == 1 {
             self.send_hellos(context);
         }
+        if is_timed_out {
+            self.try_campaign(context);
+        }
+    }
+
+    /// Returns whether a pre-vote has started.
+    pub(crate) fn try_campaign(&mut self, context: &mut Context) -> bool {
         // A voter whose disk is stalled could not announce its campaign.
         let is_synced = self.log().count_required_writes() == self.log().completed_write_count();
-        if is_timed_out
-            && is_synced
-            && self.raft.promotable()
-            && self.get_log_end() >= self.recovery.min_log_end
-        {
-            self.timers.failed_election_count += u32::from(self.raft.state == StateRole::Candidate);
-            // A pre-vote disturbs nobody, so it is repeated sooner than an election.
-            self.raft.election_elapsed = ELECTION_TICKS / 2;
-            context.count_event("sequencer_campaigns");
-            self.recovery.start_campaign();
-            self.step_message(context, build_local_message(MessageType::MsgHup, self.raft.id));
+        if !is_synced || !self.raft.promotable() || self.get_log_end() < self.recovery.min_log_end {
+            return false;
         }
+        self.timers.failed_election_count += u32::from(self.raft.state == StateRole::Candidate);
+        // A pre-vote disturbs nobody, so it is repeated sooner than an election.
+        self.raft.election_elapsed = ELECTION_TICKS / 2;
+        context.count_event("sequencer_campaigns");
+        self.recovery.start_campaign();
+        self.step_message(context, build_local_message(MessageType::MsgHup, self.raft.id));
+        true
     }
 
     fn compute_election_ticks(&self, context: &Context) -> usize {

@@ -19,6 +19,9 @@ const SEARCH_TAG: u64 = 0;
 /// The probes of one period of silence.
 #[derive(Default)]
 struct Search {
+    /// Unless the current target has replied by then, it has failed. The first reply of another one sets it.
+    reply_deadline: Option<Instant>,
+    started_at: Instant,
     pacer: Pacer,
     /// The `has_leader` of each target that has replied, in the current round and in the previous one.
     rounds: [BTreeMap<NodeId, bool>; 2],
@@ -31,6 +34,8 @@ pub(crate) struct Paths {
     failover_count: usize,
     /// When each target last returned a response that required the leader, or waited for an election.
     progress_times: FxHashMap<NodeId, Instant>,
+    /// Since when tasks have been in flight without any progress.
+    awaited_since: Option<Instant>,
     search: Option<Search>,
     /// The target that the selector has just left.
     pub(crate) abandoned_target: Option<NodeId>,
@@ -72,7 +77,7 @@ impl Paths {
     /// Records that `target` reaches the leader, and returns to it if it is the selected one.
     pub(crate) fn record_progress(&mut self, context: &Context, target: NodeId) {
         self.progress_times.insert(target, context.now);
-        self.search = None;
+        (self.search, self.awaited_since) = (None, None);
         self.return_to_target(context, target);
     }
 
@@ -93,6 +98,7 @@ impl Paths {
             return;
         }
         context.count_event("gateway_proxy_switches");
+        self.awaited_since = None;
         let [current_round, mut replies] = self.search.take().unwrap_or_default().rounds;
         replies.extend(current_round);
         let counts = (1..get_targets(context).len()).map(|offset| self.failover_count + offset);
@@ -114,18 +120,26 @@ impl Paths {
         }
         if let Some(search) = &mut self.search {
             search.rounds[0].insert(target, has_leader);
+            if has_leader {
+                // If all proxies are far away or saturated, the current one is as slow as this one.
+                let delay = context.now.duration_since(search.started_at) * 2 + context.get_silence_timeout();
+                search.reply_deadline.get_or_insert(search.started_at + delay);
+            }
         }
     }
 
-    pub(crate) fn start_search(&mut self) {
-        self.search.get_or_insert_default();
+    /// Returns the current target if it answers no probe although another target does.
+    pub(crate) fn find_failed_target(&self, context: &mut Context) -> Option<NodeId> {
+        let (search, target) = (self.search.as_ref()?, self.get_current_target(context)?);
+        let has_replied = search.rounds.iter().any(|replies| replies.contains_key(&target));
+        (!has_replied && context.is_due(search.reply_deadline?)).then_some(target)
     }
 
     /// An idle gateway sends no probe.
     pub(crate) fn poll(&mut self, context: &mut Context, is_idle: bool) {
         let map = context.map().clone();
         let Some(spec) = map.nodes.get(&context.node_id).filter(|_| !is_idle) else {
-            return self.search = None;
+            return (self.search, self.awaited_since) = (None, None);
         };
         let (selector, targets) = (&mut self.selector, &spec.request_targets);
         let previous_index = selector.get_current_index(targets);
@@ -134,9 +148,15 @@ impl Paths {
             (self.failover_count, self.abandoned_target) = (0, Some(targets[previous_index]));
         }
         send_probes(context, probed.into_iter().flatten(), selector.tag());
-        let Some(Search { pacer, rounds: [replies, previous_round] }) = &mut self.search else { return };
-        // The first round must end before the path counts as silent, and a later one before its predecessor expires.
-        let interval = context.settings.proxy_timeout() / 3 * if replies.is_empty() { 1 } else { 2 };
+        // A round must show a silent leader before the path counts as silent.
+        let interval = context.settings.proxy_timeout() / 3;
+        let search_at = *self.awaited_since.get_or_insert(context.now)
+            + context.get_silence_timeout().min(interval * 3 / 4);
+        if !context.is_due(search_at) {
+            return;
+        }
+        let Search { pacer, rounds: [replies, previous_round], .. } =
+            self.search.get_or_insert_with(|| Search { started_at: context.now, ..Search::default() });
         if pacer.poll_periodic(context, interval) {
             // Judging a whole round makes the result independent of the order of its replies.
             if !replies.values().any(|&has_leader| has_leader) {

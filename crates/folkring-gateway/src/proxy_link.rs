@@ -223,6 +223,11 @@ impl ProxyLink {
 
     pub(crate) fn probe_paths(&mut self, context: &mut Context) {
         self.paths.poll(context, self.sent.is_empty());
+        if let Some(target) = self.paths.find_failed_target(context) {
+            self.paths.leave_target(context, target);
+            self.resend_tasks_of(context, target, true);
+            context.request_poll(context.now);
+        }
         let is_overdue = |task: &SentTask| context.now >= task.sent_at + context.settings.proxy_timeout();
         if let Some(target) = self.paths.abandoned_target.take()
             && self.sent.values().any(|task| task.target == target && is_overdue(task))
@@ -279,7 +284,7 @@ impl ProxyLink {
             return Vec::new();
         }
         let (now, current_target) = (context.now, self.paths.get_current_target(context));
-        let overdue = self.sent.iter().filter(|(_, task)| now >= task.sent_at + timeout / 2);
+        let overdue = self.sent.iter().filter(|(_, task)| now >= task.sent_at + timeout);
         let mut task_ids: Vec<_> = overdue.map(|(&task_id, _)| task_id).collect();
         task_ids.sort_unstable();
         let mut completions = Vec::new();
@@ -299,8 +304,6 @@ impl ProxyLink {
             } else if now >= task.sent_at + loss_timeout {
                 context.count_event("gateway_overdue_resends");
                 self.resend_task(context, task_id, true);
-            } else if silence >= timeout / 2 {
-                self.paths.start_search();
             }
         }
         completions

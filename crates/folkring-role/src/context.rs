@@ -117,6 +117,17 @@ impl Context {
         self.get_tick_length() / 2
     }
 
+    /// Under load, each link that carries the log or requests has a message within this time.
+    pub fn get_busy_interval(&self) -> Duration {
+        (self.settings.election_timeout() / 32).max(self.get_tick_length() * 3 / 2)
+    }
+
+    /// Under load, a longer silence of a peer is no ordinary jitter: two missed messages and a stall of the peer's machine.
+    /// It is 40 ms with the default `election_timeout` and a short tick.
+    pub fn get_silence_timeout(&self) -> Duration {
+        self.get_busy_interval() * 2 + self.settings.election_timeout() / 16
+    }
+
     pub fn get_min_hedge_delay(&self) -> Duration {
         self.settings.hedge_delay().max(self.get_tick_length() * 2)
     }

@@ -171,7 +171,8 @@ impl Subscriber {
         let is_catching_up = self.fetch.is_some() || !self.events.is_empty();
         let catch_up_upstream =
             self.catch_up_upstream.filter(|&(_, time)| is_catching_up || context.now < time + timeout * 4);
-        let link_source = self.links.iter().flatten().find(is_responsive).map(|link| link.source);
+        // The alternate link exists only while the preferred one is silent.
+        let link_source = self.links.iter().flatten().rfind(is_responsive).map(|link| link.source);
         link_source.or(catch_up_upstream.map(|(source, _)| source))
     }
 
@@ -312,6 +313,8 @@ impl Subscriber {
             self.links[ALTERNATE] = None;
             self.silent_links.clear();
         }
+        // Further alternates that answer now would deliver the log twice.
+        self.silent_links.retain(|link| link.last_heard.is_some());
     }
 
     /// Queues the batches that continue the stream, and returns the resulting index.
@@ -365,8 +368,17 @@ impl Subscriber {
         let sources = map.nodes.get(&context.node_id).map_or(&[][..], |spec| &spec.log_sources);
         let preferred_index = self.source_monitor.get_source_index();
         let Some(&preferred) = sources.get(preferred_index) else { return };
-        let timeout = context.settings.stream_timeout();
+        let (link_timeout, silence_timeout) =
+            (context.settings.stream_timeout(), context.get_silence_timeout());
+        // An alternate can have failed together with the preferred source, so the first ones get little time to answer.
+        let is_recent = context.now < self.preferred_heard_at + link_timeout;
         for (link_index, link) in self.links.iter_mut().enumerate() {
+            let is_unheard = link.as_ref().is_some_and(|link| link.last_heard.is_none());
+            let timeout = if link_index == ALTERNATE && is_unheard && is_recent {
+                silence_timeout.min(link_timeout)
+            } else {
+                link_timeout
+            };
             let is_silent =
                 |link: &mut Link| context.is_due(link.last_heard.unwrap_or(link.subscribed_at) + timeout);
             if let Some(link) = link.take_if(is_silent) {
@@ -375,6 +387,8 @@ impl Subscriber {
                 self.alternate_index += usize::from(link_index == ALTERNATE);
             }
         }
+        // This outlasts a takeover, during which no other source has anything to send either.
+        let timeout = link_timeout.min(context.settings.stream_heartbeat() + silence_timeout);
         let is_preferred_silent = context.is_due(self.preferred_heard_at + timeout);
         let are_all_silent = is_preferred_silent && self.get_upstream(context).is_none();
         // A lasting search makes the sequencers replace the leader, so one silent follower must not cause it.
@@ -432,7 +446,8 @@ impl Subscriber {
         let message =
             SubscriberMessage::Subscribe { subscription_id, after_index, slots: self.slots.clone() };
         context.send_message(source, Message::FromSubscriber(message));
-        context.request_poll(context.now + context.settings.stream_timeout());
+        context
+            .request_poll(context.now + context.get_silence_timeout().min(context.settings.stream_timeout()));
         let link =
             Link { source, is_to_relay, subscription_id, subscribed_at: context.now, last_heard: None };
         self.links[link_index] = Some(link);

@@ -18,7 +18,7 @@ fn verify_failovers(machine_count: usize, seed_count: u64, connection_delay: Mic
     // A gateway notices a silent path only with a request in flight, so the rate per gateway must not fall.
     let scale = machine_count as f64 / 1_000.0;
     for (signal, max_pause_ms, max_recovery_ms) in
-        [(FailureSignal::Reset, 200, 400), (FailureSignal::Silence, 450, 700)]
+        [(FailureSignal::Reset, 200, 400), (FailureSignal::Silence, 200, 400)]
     {
         for seed in 0..seed_count {
             let report =
@@ -58,11 +58,22 @@ fn clearing_is_back_within_a_second_on_650_machines() {
 
 #[test]
 fn gateways_resend_nothing_during_an_election() {
-    let mut run = BudgetRun::new(40, 0.1);
-    let leader = run.simulation.cluster.find_leader().unwrap();
-    crash_node(&mut run, leader);
-    assert!(*run.measure_traffic(SECOND).latencies.last().unwrap() > 320 * MILLISECOND);
-    assert_eq!(get_counter(&run, "gateway_proxy_switches") + get_counter(&run, "gateway_overdue_resends"), 0);
+    // The second election takes as long as an idle cluster's, which exceeds `proxy_timeout`.
+    for (stall_ms, min_latency_ms) in [(0, 50), (320, 320)] {
+        let mut run = BudgetRun::new(40, 0.1);
+        let leader = run.simulation.cluster.find_leader().unwrap();
+        crash_node(&mut run, leader);
+        run.simulation.cluster.network.intercept_messages(MessageFate::Hold, |envelope| {
+            matches!(envelope.message, Message::Sequencer(_))
+        });
+        (0..stall_ms / 40).for_each(|_| _ = run.measure_traffic(40 * MILLISECOND));
+        run.simulation.cluster.release_held_messages();
+        assert!(*run.measure_traffic(SECOND).latencies.last().unwrap() > min_latency_ms * MILLISECOND);
+        assert_eq!(
+            get_counter(&run, "gateway_proxy_switches") + get_counter(&run, "gateway_overdue_resends"),
+            0
+        );
+    }
 }
 
 #[test]

@@ -19,7 +19,8 @@ fn writes_commit_while_the_leader_machine_is_delayed() {
     run_scenario(|fixture| {
         let machine_id = fixture.get_machine(fixture.list_sequencers()[0]);
         fixture.cluster.network.machine_delays.insert(machine_id, 60 * MILLISECOND);
-        assert_fault_slows_writes(fixture, 60 * MILLISECOND);
+        // A takeover can end the delay after its timeout of 40 ms.
+        assert_fault_slows_writes(fixture, 40 * MILLISECOND);
     });
 }
 

@@ -6,6 +6,7 @@ mod changes;
 mod faults;
 mod load_run;
 mod saturation;
+mod takeovers;
 
 use folkring_protocol::{Message, Role};
 use folkring_sim::{CrashKind, MessageFate};

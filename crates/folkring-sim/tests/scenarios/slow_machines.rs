@@ -100,7 +100,7 @@ fn leader_whose_outgoing_connections_stall_is_replaced() {
         run.simulation.cluster.release_held_messages();
         run.measure_traffic(150 * MILLISECOND);
     }
-    assert_eq!(get_counter(&run, "sequencer_slow_leader_handovers"), 1);
+    assert_eq!(get_counter(&run, "sequencer_elections_won"), 2);
     assert_ne!(run.simulation.cluster.find_leader(), Some(leader));
 }
 
@@ -202,8 +202,12 @@ fn handover_pauses_clearing_for_a_few_round_trips() {
     assert_eq!(get_counter(&run, "gateway_proxy_switches") + get_counter(&run, "gateway_overdue_resends"), 0);
 }
 
-const SWITCH_COUNTERS: [&str; 3] =
-    ["sequencer_handovers", "gateway_slow_path_switches", "stream_slow_source_switches"];
+const SWITCH_COUNTERS: [&str; 4] = [
+    "sequencer_handovers",
+    "sequencer_takeovers",
+    "gateway_slow_path_switches",
+    "stream_slow_source_switches",
+];
 
 #[test]
 fn distant_failure_domains_cost_at_most_four_round_trips_and_cause_no_switch() {
@@ -218,13 +222,13 @@ fn distant_failure_domains_cost_at_most_four_round_trips_and_cause_no_switch() {
         let p99s = [(); 6].map(|()| measure_p99(&mut run));
         println!("round trip {round_trip} us: p99 {quiet_p99} us, then {p99s:?}");
         assert!(p99s[2..].iter().all(|&p99| p99 <= quiet_p99 + 4 * round_trip));
-        assert_eq!(SWITCH_COUNTERS.map(|name| get_counter(&run, name)), [0; 3]);
+        assert_eq!(SWITCH_COUNTERS.map(|name| get_counter(&run, name)), [0; 4]);
     }
 }
 
 #[test]
 fn roles_stay_when_all_machines_are_slow() {
-    for (fault, max_counts) in [(Fault::SendDelayMs(20), [0; 3]), (Fault::StolenShare(0.3), [1, 10, 10])] {
+    for (fault, max_counts) in [(Fault::SendDelayMs(20), [0; 4]), (Fault::StolenShare(0.3), [1, 1, 10, 10])] {
         let mut run = start_cluster(0, MACHINE_COUNT);
         let cluster = &mut run.simulation.cluster;
         cluster.map.clone().machines.keys().for_each(|&machine_id| inject_fault(cluster, machine_id, fault));

@@ -20,7 +20,6 @@ pub struct Timing {
     pub reverse_transit_us: Option<u32>,
     pub quorum_delay: Option<Duration>,
     pub futile_handover_count: u8,
-    pub load_percent: u8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,14 +80,25 @@ pub struct Sender {
     pub is_disk_nearly_full: bool,
     /// The term and index of the last entry, if the sender is a voter in its own membership.
     pub log_end: Option<(u64, u64)>,
-    /// The term whose leader the sender wants to depose.
-    pub objection: Option<u64>,
+    pub liveness: Option<Liveness>,
+    /// The term whose leader the sender suspects.
+    pub suspected_term: Option<u64>,
     pub bounded_clock: UnixMillis,
     /// How far the wall clock is ahead of `bounded_clock`.
     pub wall_clock_lead_ms: u64,
     /// Followers adopt the leader's, so that the ticks continue after an election.
     pub tick_clock: crate::ClockSample,
     pub stable_revision: Revision,
+}
+
+/// What a leader tells its followers' failure detectors in each message.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Liveness {
+    pub term: u64,
+    /// The leader sends each voter a message at least once per busy interval.
+    pub is_busy: bool,
+    /// What remains of the backoff after earlier takeovers.
+    pub backoff_ms: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

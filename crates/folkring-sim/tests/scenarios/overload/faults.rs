@@ -85,7 +85,7 @@ fn no_other_role_keeps_depending_on_a_saturated_link() {
     }
 }
 
-fn cut_off_machine(cluster: &mut Cluster, machine_id: MachineId) {
+pub fn cut_off_machine(cluster: &mut Cluster, machine_id: MachineId) {
     let others = cluster.map.machines.keys().filter(|&&other| other != machine_id);
     cluster
         .network
@@ -93,7 +93,7 @@ fn cut_off_machine(cluster: &mut Cluster, machine_id: MachineId) {
         .extend(others.flat_map(|&other| [(machine_id, other), (other, machine_id)]));
 }
 
-fn cut_power(cluster: &mut Cluster, machine_id: MachineId) {
+pub fn cut_power(cluster: &mut Cluster, machine_id: MachineId) {
     cluster.config.link_down_probability = 0.0;
     for node_id in cluster.list_machine_nodes(machine_id) {
         cluster.crash_node(node_id, CrashKind::PowerLoss);
@@ -112,9 +112,7 @@ fn fail_leader_during_burst(
     inject_fault(&mut run, machine_id);
     run.offer_load(burst_rate, 800);
     run.offer_load(ORDINARY_RATE, 2_700);
-    let commits = run.finished.iter().filter(|write| write.is_committed).map(|write| write.finished_ms);
-    let pause_ms =
-        commits.clone().zip(commits.skip(1)).map(|(earlier, later)| later - earlier).max().unwrap();
+    let pause_ms = run.find_longest_gap_ms(0);
     let recovery_ms = run.compute_recovery_ms(FAULT_START_MS, 125);
     run.print_timeline(&format!(
         "pause {pause_ms} ms, recovery {recovery_ms} ms, {}",
@@ -124,7 +122,7 @@ fn fail_leader_during_burst(
 }
 
 #[test]
-fn leader_that_fails_during_a_burst_costs_half_a_second() {
+fn leader_that_fails_during_a_burst_costs_at_most_100_ms() {
     for (seed, fail_machine) in (0..).zip([cut_power, cut_off_machine]) {
         let mut run = LoadRun::start_large_cluster(seed, 1);
         // A real leader carries about four times scale 1.
@@ -133,7 +131,7 @@ fn leader_that_fails_during_a_burst_costs_half_a_second() {
             fail_leader_during_burst(run, ORDINARY_RATE * 3 / 2, |run, machine_id| {
                 fail_machine(&mut run.fixture.cluster, machine_id)
             });
-        assert!(pause_ms <= 500 && recovery_ms <= 1_000);
+        assert!(pause_ms <= 100 && recovery_ms <= 100);
     }
 }
 
@@ -165,8 +163,8 @@ fn load_that_saturates_any_leader_causes_at_most_one_handover() {
 }
 
 #[test]
-fn followers_depose_a_late_leader_only_if_it_has_spare_cpu_time() {
-    for (cost_us, is_deposed) in [(20, true), (190, false)] {
+fn leader_with_a_growing_delay_is_replaced_once_whatever_its_cpu_load() {
+    for cost_us in [20, 190] {
         let mut run = LoadRun::start_large_cluster(0, 1);
         run.set_cost(Role::Sequencer, cost_us);
         run.offer_load(ORDINARY_RATE, 3_000);
@@ -177,7 +175,10 @@ fn followers_depose_a_late_leader_only_if_it_has_spare_cpu_time() {
             run.fixture.cluster.network.machine_delays.insert(machine_id, delay_ms * SECOND / 1_000);
             run.offer_load(ORDINARY_RATE, 70);
         }
-        assert_eq!(run.get_counter("sequencer_leader_depositions") > 0, is_deposed, "cost_us {cost_us}");
+        run.offer_load(ORDINARY_RATE, 1_500);
+        let counts =
+            ["sequencer_elections_won", "gateway_overload_refusals"].map(|name| run.get_counter(name));
+        assert_eq!(counts, [2, 0], "cost_us {cost_us}");
     }
 }
 

@@ -195,6 +195,13 @@ impl LoadRun {
         commits.count() as u64 * 1_000 / (range_ms.end - range_ms.start)
     }
 
+    /// The longest time without a commit that ends after `start_ms`.
+    pub fn find_longest_gap_ms(&self, start_ms: u64) -> u64 {
+        let commits = self.finished.iter().filter(|write| write.is_committed).map(|write| write.finished_ms);
+        let pairs = commits.clone().zip(commits.skip(1).chain([self.now_ms]));
+        pairs.filter(|&(_, later)| later > start_ms).map(|(earlier, later)| later - earlier).max().unwrap()
+    }
+
     /// The time from `start_ms` until every later 100 ms of writes have a p99 of at most `limit_ms`.
     pub fn compute_recovery_ms(&self, start_ms: u64, limit_ms: u64) -> u64 {
         let end_times_ms = (start_ms + 100..self.now_ms - limit_ms).step_by(100);
