@@ -187,7 +187,11 @@ impl Service {
             is_closed_in_slot: request.status == "closed_in_slot",
         });
         let page = self.read_page(table, None, request.page_size, &request.page_token).await?;
-        self.encode_offer_page(caller, page).await
+        let mut page = self.encode_offer_page(caller, page).await?;
+        if request.checks_retention {
+            page.omits_expired_history = Some(self.has_fill_horizon(member_id.slot()).await?);
+        }
+        Ok(page)
     }
 
     async fn encode_offer_page(&self, caller: &Caller, page: Page) -> ApiResult<v1::OfferPage> {
@@ -196,6 +200,7 @@ impl Service {
             revision: page.revision.0,
             offers: self.encode_offers(caller, Some(page.revision), offers).await?,
             next_page_token: page.next_page_token,
+            omits_expired_history: None,
         })
     }
 

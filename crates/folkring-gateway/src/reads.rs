@@ -142,9 +142,12 @@ impl Reads {
 
     fn read_at_revision(&mut self, context: &mut Context, read_id: u64, revision: Revision) {
         let read = self.reads.get_mut(&read_id).expect("read_id names a read");
-        let oldest_revision = Revision::from_epoch(context.map().epoch);
-        if revision < oldest_revision && !matches!(read.request, ReadRequest::Receipts { .. }) {
-            return self.finish_read(read_id, Err(ReadError::RevisionExpired { revision, oldest_revision }));
+        if revision < Revision::from_epoch(context.map().epoch)
+            && !matches!(read.request, ReadRequest::Receipts { .. })
+        {
+            // Only the shards know the restored revision. Any of them refuses this lookup with it.
+            let query = ShardQuery::Offers(vec![folkring_book::OfferId(0)]);
+            return self.calls.start_call(context, read_id, CallRequest::Query { revision, query });
         }
         let (response, call) = read.request.plan_read(context.map(), revision);
         read.response = Some(response);
@@ -190,6 +193,13 @@ impl Reads {
             Message::QueryReply { reply: ShardReply::RevisionExpired { oldest_revision }, .. } => {
                 build_expired(oldest_revision)
             }
+            Message::QueryReply {
+                reply: ShardReply::Restored { restored_revision, next_position }, ..
+            } => {
+                call.cancel_query(context, tag, Some(from));
+                let error = ReadError::Restored { revision, restored_revision, next_position };
+                return self.finish_read(call.read_id, Err(error));
+            }
             Message::QueryReply { reply: ShardReply::FillsExpired { fill_horizon, time_floors }, .. } => {
                 call.cancel_query(context, tag, Some(from));
                 return self
@@ -203,6 +213,8 @@ impl Reads {
                 call.cancel_query(context, tag, Some(from));
                 return self.calls.defer_archive_query(context, call);
             }
+            // A replica that has no history yet does not know the restore.
+            Message::QueryReply { .. } if read.response.is_none() => None,
             Message::QueryReply { reply, .. } => {
                 call.cancel_query(context, tag, Some(from));
                 let response = read.response.as_mut().expect("a read at a revision has a response");

@@ -93,6 +93,12 @@ pub enum ReadResponse {
 pub enum ReadError {
     #[error("revision {revision} is no longer retained; the oldest revision is {oldest_revision}")]
     RevisionExpired { revision: Revision, oldest_revision: Revision },
+    #[error(
+        "revision {revision} precedes a restore of the cluster to revision {restored_revision}, which has undone all later \
+         changes and fills of that time; discard what you have read after revision {restored_revision}, then follow receipts and \
+         fills from that revision, or download a new snapshot of the book"
+    )]
+    Restored { revision: Revision, restored_revision: Revision, next_position: Revision },
     #[error("revision {revision} is beyond the commit revision {commit_revision}")]
     FutureRevision { revision: Revision, commit_revision: Revision },
     #[error("too many reads are pending; retry after a delay")]

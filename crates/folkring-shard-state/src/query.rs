@@ -39,6 +39,12 @@ impl ShardState {
             ShardQuery::Offers(_) | ShardQuery::OffersWithoutWants(_) => true,
             ShardQuery::Receipts { .. } => false,
         };
+        if let Some(reply) = self
+            .check_restores(revision, &query)
+            .filter(|_| reads_offers || matches!(query, ShardQuery::Receipts { .. }))
+        {
+            return QueryPlan::Reply(reply);
+        }
         if reads_offers && revision < oldest_revision {
             return QueryPlan::Reply(ShardReply::RevisionExpired { oldest_revision });
         }
@@ -79,6 +85,20 @@ impl ShardState {
             ShardQuery::Scan(scan) => self.refuse_query(required_revision, [scan.cursor.slot].into_iter()),
             ShardQuery::Receipts { .. } => QueryPlan::Reply(ShardReply::Unavailable),
         }
+    }
+
+    /// A restore keeps the receipts up to its revision, but no earlier state of the offers.
+    fn check_restores(&self, revision: Revision, query: &ShardQuery) -> Option<ShardReply> {
+        let horizons = &self.metadata.horizons;
+        let (position, is_receipt_position) = match *query {
+            ShardQuery::Receipts { after_revision, .. } => (after_revision, true),
+            _ => (revision, false),
+        };
+        let restored_revision = horizons.find_restored_revision(position)?;
+        (!is_receipt_position || restored_revision < position).then(|| ShardReply::Restored {
+            restored_revision,
+            next_position: horizons.find_receipt_position(position),
+        })
     }
 
     /// A pin can keep `revision` in the other slots after one of `slots` was copied here at a later revision. A retry of

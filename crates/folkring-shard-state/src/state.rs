@@ -87,16 +87,30 @@ impl Horizons {
     /// Returns the first position at or after `revision` from which receipts can be followed. A consumer at
     /// an abandoned position may have settled loops that this cluster does not have.
     pub fn find_receipt_position(&self, revision: Revision) -> Revision {
+        self.receipt_revision.max(self.skip_abandoned_revisions(revision))
+    }
+
+    /// The revision at which the history of `revision`'s epoch ends, which is lower if a restore has abandoned `revision`.
+    /// `None` for the current epoch.
+    pub fn find_restored_revision(&self, revision: Revision) -> Option<Revision> {
+        let mut ends = self.restored_revisions.range(..Revision(EPOCH_START_FLAG)).copied();
+        match self.skip_abandoned_revisions(revision) > revision {
+            true => ends.rfind(|&end| end < revision),
+            false => ends.find(|&end| end >= revision),
+        }
+    }
+
+    fn skip_abandoned_revisions(&self, revision: Revision) -> Revision {
         let flag = Revision(EPOCH_START_FLAG);
         let Some(&end) = self.restored_revisions.range(..revision.min(flag)).next_back() else {
-            return self.receipt_revision.max(revision);
+            return revision;
         };
         let next_end = self.restored_revisions.range(end.next()..flag).next().unwrap_or(&flag);
         let next_start = (self.restored_revisions.range(flag..Revision(TIME_BOUNDARY_FLAG)))
             .map(|flagged| Revision(flagged.0 - EPOCH_START_FLAG))
             .find(|start| end < *start && start <= next_end)
             .unwrap_or(Revision::from_epoch(end.epoch() + 1));
-        self.receipt_revision.max(revision).max(next_start)
+        revision.max(next_start)
     }
 }
 
@@ -237,6 +251,10 @@ mod tests {
         for (epoch, count) in [(0, 0), (0, 10), (1, 0), (1, 20), (second_epoch, 0), (third_epoch, 7)] {
             assert_eq!(horizons.find_receipt_position(add_count(epoch, count)), add_count(epoch, count));
         }
+        let restored_revisions = [(0, 3), (0, 11), (1, 0), (1, 21), (third_epoch, 0)]
+            .map(|(epoch, count)| horizons.find_restored_revision(add_count(epoch, count)));
+        let [first, second] = [Revision(10), add_count(1, 20)].map(Some);
+        assert_eq!(restored_revisions, [first, first, second, second, None]);
         for (epoch, count, expected_epoch) in [
             (0, 11, 1),
             (1, 21, second_epoch),

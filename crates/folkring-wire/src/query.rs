@@ -165,6 +165,12 @@ pub enum ShardReply {
     TooManyWants,
     /// The query needs archived history, and its `may_read_archive` is false.
     NeedsArchive,
+    /// The query's revision precedes a restore, or its receipt position was abandoned by one.
+    Restored {
+        restored_revision: Revision,
+        /// The first receipt position from the query's on.
+        next_position: Revision,
+    },
 }
 
 pub fn get_slot_start(slot: Slot) -> ScanCursor {

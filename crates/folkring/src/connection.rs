@@ -52,7 +52,10 @@ pub fn get_advice(reason: Reason, message: &str) -> Option<&'static str> {
             "`folkring offer list --member-id N` lists a member's offers."
         }
         Reason::IdConflict => "Use a new id for a different request, or omit the id.",
-        Reason::RevisionExpired => "Name a more recent revision.",
+        // A later position would omit changes of a feed, or keep fills that a restore has undone.
+        Reason::RevisionExpired if message.contains("the oldest revision is") => {
+            "Name a more recent revision."
+        }
         _ => return None,
     })
 }

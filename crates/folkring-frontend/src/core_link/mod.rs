@@ -163,7 +163,9 @@ fn call_core<T>(
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
         let reason = match error {
-            ReadError::RevisionExpired { .. } | ReadError::FillsExpired { .. } => Reason::RevisionExpired,
+            ReadError::RevisionExpired { .. }
+            | ReadError::Restored { .. }
+            | ReadError::FillsExpired { .. } => Reason::RevisionExpired,
             ReadError::FutureRevision { .. } => Reason::FutureVersion,
             ReadError::Overloaded => Reason::Overloaded,
             ReadError::Unavailable | ReadError::ArchiveUnavailable(_) => Reason::Unavailable,

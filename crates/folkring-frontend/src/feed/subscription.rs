@@ -13,7 +13,7 @@ use bytes::Bytes;
 use folkring_api::v1::{self, Reason};
 use folkring_book::{Revision, UnixMillis};
 use folkring_protocol::batch::CommittedBatch;
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
 use futures::Stream;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -26,7 +26,6 @@ use crate::background::measure_step;
 use crate::error::{ApiError, ApiResult};
 use crate::goods_filter::GoodsFilter;
 use crate::metrics::GaugeGuard;
-use crate::reads::read_core;
 use crate::visibility::Visibility;
 
 /// A subscriber that is further behind than this is catching up.
@@ -199,7 +198,23 @@ impl Subscription {
 
     async fn read_log(&mut self) -> ApiResult<()> {
         let _permit = self.service.feed.log_read_permits.acquire().await;
-        read_core!(let ReadResponse::Log(batches) = self.service, ReadRequest::Log { after_revision: self.position });
+        let batches = match self
+            .service
+            .core
+            .try_read(ReadRequest::Log { after_revision: self.position })
+            .await
+        {
+            Ok(ReadResponse::Log(batches)) => batches,
+            Ok(_) => unreachable!("the core answers a read with the variant of the same name"),
+            // A mirror that continued from the oldest revision would lack changes.
+            Err(ReadError::RevisionExpired { revision, .. }) => {
+                let message = format!(
+                    "the changes after revision {revision} are no longer retained; download a new snapshot"
+                );
+                return Err(ApiError::new(Reason::RevisionExpired, message));
+            }
+            Err(error) => return Err(error.into()),
+        };
         self.service.metrics.feed_log_read_count.inc();
         self.backlog = build_frames(self.position, &batches).await;
         // The gateway's map lacks any revocation in the part of the log that it has not received.
@@ -235,8 +250,5 @@ fn describe_lag_error(error: ApiError) -> ApiError {
     if error.reason != Reason::RevisionExpired {
         return error;
     }
-    ApiError::new(
-        Reason::RevisionExpired,
-        format!("the subscriber reads too slowly: {}; download a new snapshot", error.message),
-    )
+    ApiError::new(Reason::RevisionExpired, format!("the subscriber reads too slowly: {}", error.message))
 }

@@ -50,7 +50,7 @@ impl Service {
     ) -> ApiResult<Option<RetainedFillListing>> {
         let scan = Scan::new(ScanTable::Fills { fill_horizon: 0 }, 1);
         if page_token.is_empty() {
-            let (fill_horizon @ 1.., time_floors) = self.read_fill_horizon(scan).await? else {
+            let (fill_horizon @ 1.., time_floors) = self.read_fill_horizon(Slot(0)).await? else {
                 return Ok(None);
             };
             let (after_revision, end_revision) = (Revision(0), self.read_revision().await?);
@@ -62,13 +62,21 @@ impl Service {
         if !end_revision.is_in_epoch(self.core.view.borrow().map.epoch) {
             return Ok(None);
         }
-        let (time_floors, after_revision) = (self.read_fill_horizon(scan).await?.1, Revision(cursor.key.0));
+        let (time_floors, after_revision) =
+            (self.read_fill_horizon(Slot(0)).await?.1, Revision(cursor.key.0));
         Ok(Some(RetainedFillListing { fill_horizon, time_floors, after_revision, end_revision }))
     }
 
-    /// A replica states its horizon when it refuses `scan`, which has none.
-    async fn read_fill_horizon(&self, scan: Scan) -> Result<(u64, TimeFloors), ReadError> {
-        let request = ReadRequest::Scan { scan: Scan { end_slot: Slot(1), ..scan }, revision: None };
+    /// Whether `fill_retention_ms` may have removed fills and closed offers of `slot`.
+    pub(super) async fn has_fill_horizon(&self, slot: Slot) -> ApiResult<bool> {
+        Ok(self.read_fill_horizon(slot).await?.0 > 0)
+    }
+
+    /// A replica of `slot` states its horizon when it refuses a scan that has none.
+    async fn read_fill_horizon(&self, slot: Slot) -> Result<(u64, TimeFloors), ReadError> {
+        let (table, cursor) = (ScanTable::Fills { fill_horizon: 0 }, ScanCursor { slot, key: (0, 0) });
+        let scan = Scan { table, cursor, end_slot: Slot(slot.0 + 1), limit: 1 };
+        let request = ReadRequest::Scan { scan, revision: None };
         match self.core.try_read(request).await {
             Err(ReadError::FillsExpired { fill_horizon, time_floors }) => Ok((fill_horizon, time_floors)),
             result => result.map(|_| Default::default()),
@@ -119,9 +127,10 @@ impl Service {
                     return Ok((fills, last_revision));
                 }
                 Ok(_) => return Err(ReadError::Unavailable),
-                Err(ReadError::RevisionExpired { oldest_revision, .. })
-                    if oldest_revision > after_revision =>
-                {
+                Err(
+                    ReadError::RevisionExpired { oldest_revision, .. }
+                    | ReadError::Restored { next_position: oldest_revision, .. },
+                ) if oldest_revision > after_revision => {
                     after_revision = oldest_revision;
                 }
                 Err(error) => return Err(error),

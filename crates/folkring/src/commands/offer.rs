@@ -335,7 +335,7 @@ async fn print_member_offers(
 ) -> Result<()> {
     let (member_id, order, page_size) = (listing.member_id, listing.order.clone(), listing.get_page_size(0));
     let mut request =
-        v1::ListMemberOffersRequest { member_id, order, status, page_size, page_token: String::new() };
+        v1::ListMemberOffersRequest { member_id, order, status, page_size, ..Default::default() };
     let mut list = client.list_member_offers(request.clone()).await?;
     while !list.next_page_token.is_empty()
         && let page_size @ 1.. = listing.get_page_size(list.offers.len())

@@ -381,3 +381,34 @@ fn reports_the_age_of_the_last_backup_at_every_gateway() {
     let _archiver = Archiver::start(&cluster, &location);
     wait_until(has_later_backup);
 }
+
+#[test]
+fn error_for_a_position_from_before_a_restore_names_the_restored_revision() {
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    let (api, directory) = (Api::for_gateway(&cluster, 0), cluster.directory());
+    let location = temporary.path().join("archive");
+    api.clear_loop(&api.post_ring(3, json!({})), 10);
+    let revision =
+        parse_u64(&run_command(directory, &format!("backup {}", location.display())).unwrap()["revision"]);
+    let lost_revision = parse_u64(&api.clear_loop(&api.post_ring(3, json!({})), 10)["revision"]);
+    destroy_cluster(&cluster);
+    run_command(directory, &format!("restore {} --shards 2", location.display())).unwrap();
+    run_command(directory, "cluster start").unwrap();
+
+    let (api, expected) =
+        (Api::for_gateway(&cluster, 0), format!("restore of the cluster to revision {revision},"));
+    for route in ["snapshot?revision", "changes?after_revision"] {
+        for position in [revision - 1, revision, lost_revision] {
+            api.get(&format!("/v1/{route}={position}")).expect_error(410, "REVISION_EXPIRED", &expected);
+        }
+    }
+    for route in ["receipts?after_revision", "fills/stream?after_revision"] {
+        api.get(&format!("/v1/{route}={lost_revision}")).expect_error(410, "REVISION_EXPIRED", &expected);
+        api.get(&format!("/v1/{route}={revision}")).expect_success();
+    }
+    for command in ["receipts", "watch"] {
+        let message =
+            run_command(directory, &format!("{command} --after-revision {lost_revision}")).unwrap_err();
+        assert!(message.contains(&expected) && !message.contains("more recent"), "{message}");
+    }
+}

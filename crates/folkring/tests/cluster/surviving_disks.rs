@@ -95,7 +95,11 @@ fn keeps_acknowledged_writes_that_no_sequencer_has() {
         for fill in writes.iter().filter_map(|write| write.3["fills"].as_array()).flatten() {
             assert_eq!(api.get_offer(fill)["filled_quantity"], "3");
         }
-        assert_eq!(api.get("/v1/changes?after_revision=1").body["reason"], "REVISION_EXPIRED");
+        api.get("/v1/changes?after_revision=1").expect_error(
+            410,
+            "REVISION_EXPIRED",
+            "download a new snapshot",
+        );
     }
     assert_no_panic(directory.path());
 }
