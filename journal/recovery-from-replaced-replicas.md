@@ -25,6 +25,7 @@ A machine starts a node only after it has saved a map that lists it. So if every
 
 - **Every node is asked,** not one per machine, because a machine's nodes can have different maps. The survey ends when all have answered, or `health_timeout_ms` after the last answer.
 - **The operator's map counts.** `add-machines` writes it, so it lists machines that no running node may know.
+  A node with an older map fetches it when it is asked. Without that, a first command on real processes named two running machines as absent: all their nodes had been replaced, and no random peer of theirs had the map yet.
 - **Without `--confirm`** the attempt runs up to the finished snapshot, so it makes the same refusals but for full disks, and shows the last revision and time. It also shows the end of the shard that
   is furthest behind, because the maximum hides one outdated shard.
 - **A lost machine's nodes with data get new ids** in the generation's first map. A directory is named after its node, and the handshake checks the id, so no further state is needed.
@@ -32,10 +33,13 @@ A machine starts a node only after it has saved a map that lists it. So if every
 
 | Alternative | Why not |
 |---|---|
-| Keep "every replica is intact" as an exception | It is a proof only if no disk is an old copy, and it missed maps that only other machines had; see below. The operator could also not predict when the option is needed. |
+| Keep "every replica is intact" as an exception | It is a proof only if no disk is an old copy, and an absent machine can still have an acknowledged map. The operator could also not predict when the option is needed. |
 | Remove a lost machine from the map | A cluster of three cannot remove one, and a local cluster has no certificates with which to refuse it. |
 | Store the lost machines in the map, and let the supervisor erase them | That needs a new stored format, and the old nodes would run under valid ids until the supervisor has the map. |
 | Require every node instead of every machine | One replica that keeps exiting would force the operator to give up all data of its machine. The majority rule for a shard's replicas is a proof once the map is the newest. |
+
+**On real processes,** with 20 local machines: two storage machines were replaced, a post was acknowledged, and all machines but the current replicas' returned, most of them empty. Release af3ef0f continued without the post.
+The command now names the absent machines, and keeps the post once they run.
 
 **Cost.** With three machines, one that is only down must now be declared lost, and copies its data again when it returns. In a large cluster every dead gateway machine must be named.
 The command takes `health_timeout_ms` longer if any node is absent: 2.1 s on four local machines.
@@ -44,8 +48,13 @@ The command takes `health_timeout_ms` longer if any node is absent: 2.1 s on fou
 
 ## A slot move that had no effect
 
-A slot move was reported to have vanished in a recovery just after its acknowledgement. I did not have that run. A replica stores each map before it reports it, so a move that a shard had synced survives.
-But while no shard has a majority, the command is acknowledged without the shards, and the survey asked no other machine if all replicas were intact. The map was then only on the gateways and proxies.
-`slot_move_that_no_replica_has_seen_is_kept` is that case. A surviving log now also continues only if it contains the newest map.
+A slot move was reported to have had no effect after a recovery that followed its acknowledgement. **I could not reproduce that.** With release af3ef0f, the move survived and ended in seven runs on 3 and 12 local machines,
+with and without paused replicas and a power loss. A replica stores each map before it reports it, so a move that a shard has synced survives.
+
+My first guess was that the survey missed a map which only gateways and proxies had, because it skipped the other machines if all replicas were intact. But the replicas need two rounds to answer, so it asked those machines anyway.
+`slot_move_that_no_replica_has_seen_is_kept` covers that case, and also passes with the earlier condition.
+
+Reading found one real gap, which needs an old disk: a surviving log continued although a node had a newer map, and then issued that map's version again. It now starts a new generation.
+Two explanations remain. A move takes at least `revision_retention_ms`, and [longer after a restart](promise-check.md), so it can look lost. And the controller silently drops a move whose destination has a full disk.
 
 **Tests.** The scenarios in `recovery/lost_logs/replaced_replicas.rs`, and on real processes `absent_machine_stops_the_command_until_it_is_declared_lost_and_then_returns_empty`.

@@ -106,6 +106,10 @@ impl Node {
                 return self.context.send_message(from, Message::SourceProbed { tag, revision, own_delay });
             }
             &Message::Recover { attempt_id, request: RecoveryRequest::ReadMap { map_version } } => {
+                // A machine whose nodes were all replaced is unreachable until one of its random peers has the newer map.
+                if self.context.map().version < map_version {
+                    self.request_map_from(from);
+                }
                 let newer_map = Some(self.context.map().clone()).filter(|map| map.version > map_version);
                 let reply = RecoveryReply::Map { newer_map };
                 return self.context.send_message(from, Message::RecoveryReply { attempt_id, reply });
@@ -197,7 +201,12 @@ impl Node {
             xxhash_rust::xxh3::xxh3_64_with_seed(&self.context.now.0.to_le_bytes(), self.context.incarnation);
         let peer = map.nodes.keys().nth(hash as usize % map.nodes.len());
         if let Some(&peer) = peer.filter(|&&peer| peer != self.context.node_id) {
-            self.context.send_message(peer, Message::Health { map_version: map.version, nodes: Vec::new() });
+            self.request_map_from(peer);
         }
+    }
+
+    fn request_map_from(&mut self, peer: NodeId) {
+        let map_version = self.context.map().version;
+        self.context.send_message(peer, Message::Health { map_version, nodes: Vec::new() });
     }
 }

@@ -24,7 +24,7 @@ pub(crate) fn check_absent_machines(
     if !undeclared_ids.is_empty() {
         return Err(format!(
             "machines {undeclared_ids:?} do not answer, and may have a newer cluster map than version {} and the only \
-             copies of acknowledged writes; start them, or pass --lost-machine ID for each whose disk is lost for good",
+             copies of acknowledged writes; start them and repeat the command, or pass --lost-machine ID for each whose disk is lost for good",
             map.version
         ));
     }

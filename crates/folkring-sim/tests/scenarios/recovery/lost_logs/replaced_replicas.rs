@@ -3,12 +3,13 @@
 
 use std::collections::BTreeSet;
 
-use folkring_protocol::wire::recovery::AcceptanceRequest;
+use folkring_protocol::wire::recovery::{AcceptanceRequest, RecoveryRequest};
 use folkring_protocol::{MachineId, Message, Role, ShardId, admin::AdminCommand, gateway::ReadRequest};
 use folkring_sim::{CrashKind, Envelope, MessageFate, SECOND, SimulationConfig};
 
 use super::{list_replicas, recover_from_shards};
-use crate::fixture::{Fixture, expect_commit};
+use crate::fixture::{Fixture, expect_commit, run_scenario};
+use crate::surviving_disks::lose_log;
 
 fn create_fixture() -> Fixture {
     let mut config = SimulationConfig::new(0, 3, 3);
@@ -135,10 +136,31 @@ fn map_of_the_operator_reveals_a_replacement_that_no_running_machine_knows() {
     let fixture = &mut create_fixture();
     let lost_machines = start_all_but_current_replicas(fixture);
     let request = AcceptanceRequest { map: fixture.cluster.map.clone(), lost_machines, is_confirmed: true };
-    // The first attempt may end before the old replicas' machines have started their nodes of that map.
-    fixture.execute_acceptance_request(&request).unwrap().unwrap_err();
     let error = fixture.execute_acceptance_request(&request).unwrap().unwrap_err();
     assert!(error.starts_with("no replica of shard 0 has its data"), "{error}");
+}
+
+#[test]
+fn surviving_log_continues_only_if_it_has_the_newest_map() {
+    for (version_increment, expected) in [(0, 0), (1, 1)] {
+        run_scenario(|fixture| {
+            let (mut map, sequencers) = ((*fixture.cluster.map).clone(), fixture.list_sequencers());
+            map.version += version_increment;
+            lose_log(fixture, &sequencers[..1]);
+            let request = AcceptanceRequest { map: map.into(), ..fixture.cluster.build_acceptance_request() };
+            assert_eq!(fixture.execute_acceptance_request(&request).unwrap().unwrap().generation.0, expected);
+        });
+    }
+}
+
+#[test]
+fn unconfirmed_command_does_not_receive_the_result_of_a_confirmed_one() {
+    let fixture = &mut create_fixture();
+    lose_sequencer_machines(fixture);
+    fixture.cluster.accept_surviving_disks();
+    let request = AcceptanceRequest { is_confirmed: false, ..fixture.cluster.build_acceptance_request() };
+    let error = fixture.execute_acceptance_request(&request).unwrap().unwrap_err();
+    assert!(error.starts_with("an earlier command with other options"), "{error}");
 }
 
 #[test]
@@ -195,6 +217,26 @@ fn node_answers_a_map_of_an_earlier_generation_with_its_own() {
     fixture.cluster.deliver_message(Envelope { from, to, message: Message::Map(old_map) });
     fixture.run_for(SECOND);
     assert_eq!(fixture.cluster.network.take_held_messages().len(), 1);
+}
+
+#[test]
+fn node_that_is_asked_for_its_map_requests_a_newer_one() {
+    let fixture = &mut create_fixture();
+    let (from, to) = (fixture.list_sequencers()[0], fixture.gateways[0]);
+    for expected in [0, 1] {
+        fixture.intercept_messages(MessageFate::Hold, move |envelope| {
+            (envelope.from, envelope.to) == (to, from)
+                && matches!(&envelope.message, Message::Health { nodes, .. } if nodes.is_empty())
+        });
+        let request = RecoveryRequest::ReadMap { map_version: fixture.cluster.map.version + expected };
+        fixture.cluster.deliver_message(Envelope {
+            from,
+            to,
+            message: Message::Recover { attempt_id: 0, request },
+        });
+        fixture.run_for(SECOND);
+        assert_eq!(fixture.cluster.network.take_held_messages().len() as u64, expected);
+    }
 }
 
 /// While no shard has a majority, the command is acknowledged although only machines without replicas have its map.
