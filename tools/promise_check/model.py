@@ -25,6 +25,7 @@ class Offer:
     expires_at: float | None = None
     client_reference: str = ""
     status: str = "OPEN"
+    offer_key: str = ""
 
 
 def parse_terms(fields: Json) -> Json:
@@ -46,7 +47,11 @@ def parse_terms(fields: Json) -> Json:
 def parse_offer_fields(fields: Json) -> Json:
     names = ("offer_id", "version", "member_id", "give_good", "filled_quantity")
     integers = {name: int(fields[name]) for name in names if name in fields}
-    return parse_terms(fields) | integers | {"status": fields.get("status", "OPEN")}
+    return (
+        parse_terms(fields)
+        | integers
+        | {"status": fields.get("status", "OPEN"), "offer_key": fields.get("offer_key", "")}
+    )
 
 
 def parse_offer(fields: Json) -> Offer:

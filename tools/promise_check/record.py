@@ -13,17 +13,21 @@ DEFAULT_RETENTION_S = 60
 MAX_CLOCK_SLEW = 0.1
 # The time until the leader has learned that the other sequencers' clocks were corrected.
 CLOCK_CORRECTION_DELAY_S = 1
-WRITE_KINDS = ("post", "edit", "fill", "cancel", "cancel_all", "propose")
+WRITE_KINDS = ("post", "put", "edit", "fill", "cancel", "cancel_all", "propose")
 
 
 @dataclass
 class Request:
-    """`arguments` holds the path and query parameters. A request with a `body` is a POST."""
+    """`arguments` holds the path and query parameters."""
 
     kind: str
     path: str
     arguments: Json = field(default_factory=dict)
     body: Json | None = None
+
+    @property
+    def method(self) -> str:
+        return "GET" if self.body is None else "PUT" if self.kind == "put" else "POST"
 
     def list_legs(self) -> list[Json]:
         """Returns the legs of a proposal. The `arguments` of any other request count as its only leg."""

@@ -13,6 +13,7 @@ from .record import Exchange, Json, Request
 # No other load trades these goods, so no other solver can include the run's offers in a loop.
 GOODS = range(4_000_000_001, 4_000_000_005)
 OPEN_OFFER_TARGET = 40
+KEY_COUNT = 6
 # Around the limits of a proxy's id cache. An id from a fast clock can commit before that cache starts.
 CLIENT_CLOCK_OFFSETS_S = (-3600, -31, -28, -5, 3, 12, 31, 10**8)
 
@@ -69,6 +70,11 @@ def build_proposal_lookup(proposal_id: str) -> Request:
     return Request("lookup", f"/v1/proposals/{proposal_id}", {"proposal_id": proposal_id})
 
 
+def build_key_request(kind: str, member_id: int, offer_key: str, body: Json | None = None) -> Request:
+    path = f"/v1/members/{member_id}/offers/{offer_key}"
+    return Request(kind, path, {"member_id": member_id, "offer_key": offer_key}, body)
+
+
 def build_conflicting_request(request: Request) -> Request:
     """Returns a request with the same id and, if it has a quantity to change, another body."""
     body = dict(request.body or {})
@@ -84,6 +90,8 @@ class BookView:
 
     def __init__(self, member_ids: list[int]) -> None:
         self.member_ids = member_ids
+        # A key is never forgotten, so each run needs its own.
+        self.keys = [(member_id, uuid.uuid4().hex) for member_id in member_ids[:KEY_COUNT]]
         self.lock = threading.Lock()
         self.offers: dict[int, Json] = {}
         self.open_offers: dict[int, Json] = {}
@@ -95,7 +103,7 @@ class BookView:
         if exchange.response.get("reason") == "OFFER_NOT_FOUND":
             leg = exchange.request.list_legs()[exchange.response.get("leg_index", 0)]
             with self.lock:
-                self.open_offers.pop(leg["offer_id"], None)
+                self.open_offers.pop(leg.get("offer_id", 0), None)
         if exchange.http_status != 200:
             return
         response = exchange.response
@@ -121,7 +129,28 @@ class BookView:
         with self.lock:
             return list(self.open_offers.values())
 
+    def generate_put(self, generator: random.Random) -> Request:
+        """Puts have few keys and few distinct terms, so that they contend and every result is frequent."""
+        member_id, offer_key = generator.choice(self.keys)
+        body: Json = generate_optional_terms(generator) if generator.random() < 0.5 else {}
+        body |= {
+            "request_id": generate_id(generator),
+            "give_good": GOODS[member_id % len(GOODS) if generator.random() < 0.97 else 0],
+            "quantity": generator.choice([4, 12, 12, 12]),
+            "wants": generate_wants(random.Random(generator.random() < 0.1)),
+            "quantity_is_remaining": generator.random() < 0.5,
+            "create_only": generator.random() < 0.1,
+            generator.choice(["reopen", "reopen_unless_cancelled"]): generator.random() < 0.6,
+        }
+        if generator.random() < 0.1 and (open_offers := self.list_open_offers()):
+            offer = generator.choice(open_offers)
+            member_id, offer_key = int(offer["member_id"]), f"{offer_key}-{offer['offer_id']}"
+            body |= {"adopt_offer_id": int(offer["offer_id"]), "give_good": offer["give_good"]}
+        return build_key_request("put", member_id, offer_key, body)
+
     def generate_trader_write(self, generator: random.Random) -> Request:
+        if generator.random() < 0.25:
+            return self.generate_put(generator)
         open_offers = self.list_open_offers()
         body: Json = {"request_id": generate_id(generator)}
         if generator.random() >= len(open_offers) / (OPEN_OFFER_TARGET * 1.5):
@@ -141,6 +170,8 @@ class BookView:
         if kind == "cancel_all":
             member_id = body.pop("member_id")
             return Request(kind, f"/v1/members/{member_id}/cancel-all", {"member_id": member_id}, body)
+        if kind == "cancel":
+            body["allow_reopen"] = generator.random() < 0.5
         if kind == "fill":
             body["quantity"] = generator.choice([1, 2, 4, 30])
         if kind == "edit":

@@ -62,7 +62,7 @@ class RecordingClient:
             if connection is None or connection.sock is None:
                 connection = self.target.open_connection(endpoint, 1.0)
             connection.sock.settimeout(timeout_s)
-            connection.request("POST" if body else "GET", request.path, body, self.target.get_headers())
+            connection.request(request.method, request.path, body, self.target.get_headers())
             response = connection.getresponse()
             http_status, result = response.status, json.loads(response.read())
             self.connections[endpoint] = connection

@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import Counter, defaultdict
 
+from .keys import get_key
 from .log_losses import LogLoss, find_log_losses
 from .model import parse_offer, parse_offer_fields
 from .record import Exchange, Json, Record, Subscription
@@ -55,6 +56,8 @@ class ReadVerifier:
             return
         if kind == "lookup":
             self.check_lookup(exchange)
+        elif kind == "offer_by_key":
+            self.check_key_lookup(exchange)
         elif kind == "dry_run":
             possible_causes = self.writes.list_possible_causes(exchange, exchange.sent_at)
             outcomes = {"REJECTED" if causes else "VALID" for causes in possible_causes}
@@ -105,6 +108,15 @@ class ReadVerifier:
         self.check_rule(
             "read_matches_book", actual == expected, revision, expected - actual, actual - expected
         )
+
+    def check_key_lookup(self, exchange: Exchange) -> None:
+        actual, revision = None, self.writes.get_lower_bound(exchange.sent_at)
+        if exchange.http_status == 200:
+            actual, revision = parse_offer(exchange.response["offer"]), int(exchange.response["revision"])
+            self.check_read_revision(exchange, revision)
+        expected = self.writes.keys.get_offer(get_key(exchange.request), revision)
+        holds = actual == expected and exchange.http_status in (200, 404)
+        self.check_rule("key_lookup_matches_book", holds, expected, exchange)
 
     def check_offer_listing(self, exchange: Exchange) -> None:
         pages = exchange.response["pages"]
@@ -190,7 +202,7 @@ class ReadVerifier:
         holds = sorted(change["offer_id"] for change in changes) == sorted(expected) and all(
             {"expires_at": None} | change == expected[change["offer_id"]]
             if revision in self.book.terms_revisions
-            else change.items() <= expected[change["offer_id"]].items()
+            else change.items() - {("offer_key", "")} <= expected[change["offer_id"]].items()
             for change in changes
         )
         self.check_rule("feed_matches_book", holds, expected, event)

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field, replace
 from datetime import datetime
 from itertools import accumulate
 
+from .keys import Keys, get_key
 from .model import Book, Cause, Offer, parse_offer
 from .record import WRITE_KINDS, Exchange, Json, Record, Request
 
@@ -76,6 +77,7 @@ class WriteVerifier:
         self.check_rule = report.check_rule
         self.record = record
         self.book = Book()
+        self.keys = Keys(self.book)
         self.exchanges = sorted(record.exchanges, key=lambda exchange: exchange.received_at)
         self.writes = group_writes(self.exchanges)
         self.commits = [
@@ -138,7 +140,7 @@ class WriteVerifier:
             if is_id_reused:
                 causes.add(("ID_CONFLICT", None))
             self.check_rule("rejection_is_justified", cause in causes, causes, rejection)
-            if "current_version" in rejection.response:
+            if "current_version" in rejection.response and write.request.kind != "put":
                 self.check_rejection_state(rejection, cause)
 
     def check_rejection_state(self, rejection: Exchange, cause: Cause) -> None:
@@ -174,7 +176,12 @@ class WriteVerifier:
         revisions = {lower_bound}
         for leg in request.list_legs():
             revisions.update(self.book.list_versions(leg.get("offer_id", 0), lower_bound, upper_bound))
-        return [self.book.find_causes(request, revision) for revision in revisions]
+        if request.kind == "put":
+            revisions.update(self.keys.list_revisions(request, lower_bound, upper_bound))
+        return [self.find_causes(request, revision) for revision in revisions]
+
+    def find_causes(self, request: Request, revision: int) -> set[Cause]:
+        return (self.keys if request.kind == "put" else self.book).find_causes(request, revision)
 
     def replay_commits(self) -> None:
         closures: dict[int, dict[str, Json]] = defaultdict(dict)
@@ -209,14 +216,14 @@ class WriteVerifier:
         if closed.status == "EXPIRED":
             is_explained = offer.expires_at is not None
         else:
-            is_explained = any(request.arguments.get("member_id") == offer.member_id for request in requests)
+            is_explained = any(request.arguments == {"member_id": offer.member_id} for request in requests)
         if is_explained:
             self.book.store_offer(replace(offer, version=closed.version, status=closed.status))
 
     def replay_write(self, write: Write, result: Exchange, revision: int) -> None:
         request, book = write.request, self.book
         body = request.body or {}
-        reasons = {reason for reason, _ in book.find_causes(request, revision)}
+        reasons = {reason for reason, _ in self.find_causes(request, revision)}
         self.check_rule("closed_offer_is_not_consumed", "OFFER_CLOSED" not in reasons, result)
         self.check_rule("version_is_spent_once", "STALE_VERSION" not in reasons, result)
         self.check_rule(
@@ -227,6 +234,12 @@ class WriteVerifier:
         if request.kind == "propose":
             book.apply_loop(body, revision)
             self.check_receipt(result.response["receipt"])
+        elif request.kind == "put":
+            actual = parse_offer(result.response["offer"])
+            put_result = self.keys.apply_put(request, revision, actual.offer_id)
+            expected = self.keys.get_offer(get_key(request), revision)
+            holds = (result.response["put_result"], actual) == (put_result, expected)
+            self.check_rule("put_finds_offer_of_key", holds, put_result, expected, result)
         elif request.kind == "cancel_all":
             lower_bound = self.get_lower_bound(write.first_sent_at)
             open_offers = book.list_open_offers(revision, request.arguments["member_id"])
@@ -239,6 +252,7 @@ class WriteVerifier:
                 book.terms_revisions.add(revision)
                 book.store_offer(parse_offer(body | {"offer_id": actual.offer_id, "version": revision}))
             else:
+                self.keys.record_cancel(request)
                 book.apply_offer_write(request, revision)
             expected = book.get_offer(request.arguments.get("offer_id", actual.offer_id), revision)
             self.check_rule("result_matches_book", actual == expected, expected, result)

@@ -119,6 +119,7 @@ class Workload:
             (30, requests.build_offer_read(offer_ids)),
             (15, requests.build_offer_read(offer_ids, old_revision)),
             (30, requests.build_proposal_lookup(generator.choice(self.proposal_ids[-12:]))),
+            (10, requests.build_key_request("offer_by_key", *generator.choice(self.view.keys))),
             (8, requests.build_member_listing("offers", member_id, 2)),
             (2, requests.build_member_listing("fills", member_id, 100)),
             (8, requests.build_receipt_read(old_revision, 5)),

@@ -8,10 +8,12 @@ mod generations;
 
 use std::collections::BTreeMap;
 
+use folkring_book::store::StoredOffer;
 use folkring_book::{Offer, OfferChange, OfferId, Receipt, RequestKey, Revision, Slot};
 use folkring_protocol::{
     Message,
-    batch::{CommittedBatch, Position},
+    batch::{CommittedBatch, Detail, Position},
+    codec::decode_value,
     sequencer::Sequencer,
     stream::{FetchReply, PublisherMessage},
 };
@@ -28,6 +30,8 @@ pub struct LoggedTransaction {
     pub slots: Vec<Slot>,
     pub receipt: Option<Receipt>,
     pub request_key: Option<RequestKey>,
+    /// The closed offer that a put has adopted, with its key.
+    pub adopted_offer: Option<Offer>,
 }
 
 #[derive(Debug, Default)]
@@ -153,6 +157,12 @@ impl CommittedLog {
                     slots,
                     receipt,
                     request_key: transaction.compute_request_key(),
+                    adopted_offer: match transaction.detail {
+                        Detail::UnchangedOffer { offer, is_adoption: true } => {
+                            Some(decode_value::<StoredOffer>(offer).into_offer())
+                        }
+                        _ => None,
+                    },
                 },
             );
         }

@@ -1,8 +1,8 @@
 //! Random requests on a small, contended book: mostly valid ones, and every kind of invalid one.
 
 use folkring_book::{
-    Edit, Good, Leg, MemberId, Offer, OfferId, OfferStatus, OfferTerms, Operation, Proposal, RequestId,
-    Revision, StateEdit, UnixMillis, VersionCheck, Want, Wants, WriteRequest,
+    CompactString, Edit, Good, Leg, MemberId, Offer, OfferId, OfferStatus, OfferTerms, Operation, Proposal,
+    Put, Reopen, RequestId, Revision, StateEdit, UnixMillis, VersionCheck, Want, Wants, WriteRequest,
 };
 use folkring_protocol::{
     gateway::ReadRequest,
@@ -111,9 +111,11 @@ impl Workload {
         match self.random.random_range(0..100) {
             0..10 => Operation::Edit { member_id, offer_id, edit: self.generate_edit(&offer, now_ms) },
             10..18 => Operation::Fill { member_id, offer_id, quantity: self.random.random_range(1..12) },
-            18..25 => Operation::Cancel { member_id, offer_id },
+            18..20 => Operation::ReopenableCancel { member_id, offer_id },
+            20..25 => Operation::Cancel { member_id, offer_id },
             25..27 => Operation::CancelAll { member_id },
             27..75 if log.offers.len() >= 6 => self.generate_proposal(log),
+            75..87 => Operation::Put(Box::new(self.generate_put(offer, now_ms))),
             _ => Operation::Post(OfferTerms {
                 give_good: Good(self.random.random_range(0..GOOD_COUNT)),
                 lot_size: self.generate_optional(0.05, 2..3).unwrap_or(0),
@@ -123,6 +125,38 @@ impl Workload {
                 ..Self::create_terms(self.generate_member_id(), self.random.random_range(1..40))
             }),
         }
+    }
+
+    /// There are few keys and few distinct terms, so that every result is frequent.
+    fn generate_put(&mut self, offer: Offer, now_ms: UnixMillis) -> Put {
+        let (mut member_id, mut offer_key) = self.generate_key();
+        let mut give_good = Good(member_id.0 as u32 % GOOD_COUNT);
+        let is_adoption = self.random.random_bool(0.2);
+        if is_adoption && self.random.random_bool(0.9) {
+            (member_id, give_good) = (offer.member_id, offer.give_good);
+            offer_key = format!("adopted-{}", self.random.random_range(0..4)).into();
+        }
+        let terms = OfferTerms {
+            give_good: if self.random.random_bool(0.03) { offer.give_good } else { give_good },
+            wants: create_wants(self.generate_optional(0.2, 1..3).unwrap_or(1)),
+            expires_at: self.generate_optional(0.15, now_ms.saturating_sub(200)..now_ms + 1_000),
+            client_reference: if self.random.random_bool(0.8) { offer_key.clone() } else { "other".into() },
+            ..Self::create_terms(member_id, self.generate_optional(0.4, 1..12).unwrap_or(6))
+        };
+        Put {
+            offer_key,
+            terms,
+            reopen: [Reopen::Never, Reopen::UnlessCancelled, Reopen::Always][self.random.random_range(0..3)],
+            quantity_is_remaining: self.random.random(),
+            create_only: self.random.random_bool(0.15),
+            adopt_offer_id: is_adoption.then_some(offer.offer_id),
+            dry_run: self.random.random_bool(0.08),
+        }
+    }
+
+    fn generate_key(&mut self) -> (MemberId, CompactString) {
+        let index = if self.random.random() { 0 } else { self.random.random_range(0..12) };
+        (MemberId(1 + index % 4), format!("key-{}", index / 4).into())
     }
 
     fn generate_edit(&mut self, offer: &Offer, now_ms: UnixMillis) -> Edit {
@@ -208,6 +242,10 @@ impl Workload {
                 };
             }
             (4, _) => return ReadRequest::Revision,
+            (11, _) => {
+                let (member_id, offer_key) = self.generate_key();
+                return ReadRequest::Key { member_id, offer_key };
+            }
             (5..9, Some(WriteRequest { subject, request_id, operation: Operation::Propose(_) })) => {
                 return ReadRequest::Proposal { subject, proposal_id: request_id };
             }

@@ -154,6 +154,20 @@ def commit_revoked_write(record: Record) -> None:
     offer["client_reference"] = record.revocations[0]["client_reference"]
 
 
+def create_second_offer_for_key(record: Record) -> None:
+    result = next(put for put in list_successes(record, "put") if put.response["put_result"] != "CREATED")
+    for put in list_successes(record, "put"):
+        if put.request == result.request:
+            put.response["put_result"] = "CREATED"
+            put.response["offer"]["offer_id"] = "1"
+
+
+def forget_key(record: Record) -> None:
+    lookup = list_successes(record, "offer_by_key")[0]
+    lookup.sent_at = lookup.received_at = time.monotonic()
+    lookup.http_status, lookup.response = 404, {"reason": "NOT_FOUND"}
+
+
 def lose_log_without_operator(record: Record) -> None:
     record.max_log_loss_count = 0
 
@@ -173,6 +187,8 @@ def lose_last_acknowledged_post_with_log(record: Record) -> None:
 
 SEEDED_VIOLATIONS: dict[str, Callable[[Record], None]] = {
     "fill_stream_is_gapless": skip_streamed_fill,
+    "put_finds_offer_of_key": create_second_offer_for_key,
+    "key_lookup_matches_book": forget_key,
     "revoked_token_fails": accept_revoked_token,
     "revoked_write_has_no_effect": commit_revoked_write,
     "fills_match_book": lose_acknowledged_fill,
@@ -205,7 +221,8 @@ class VerifierTest(ClusterCase):
             injector = FaultInjector(self.cluster, record, seed=1)
             for _ in range(20):
                 injector.inject_faults(["kill_leader"], duration_s=0.1)
-                counts = [len(list_successes(record, kind)) for kind in ("propose", "cancel", "lookup")]
+                kinds = ("propose", "cancel", "lookup", "put", "offer_by_key")
+                counts = [len(list_successes(record, kind)) for kind in kinds]
                 if min(counts) >= 10 and record.revocations:
                     return
 

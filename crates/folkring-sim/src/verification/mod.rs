@@ -2,6 +2,7 @@
 //! compares what it does not model (rejection causes, fills, receipts, each replica) with the committed log.
 
 mod generations;
+mod keys;
 mod reads;
 
 use std::collections::BTreeMap;
@@ -121,6 +122,7 @@ impl Simulation {
         assert!(report.is_passed(), "the checker reports {first_kind:?}\n{report}");
         self.verify_rejections();
         self.clients.reads.iter().for_each(|read| self.verify_read(read));
+        self.verify_keys();
         self.verify_expiries();
         let counters = self.cluster.collect_counters();
         for name in ["shard_invariant_violations", "shard_hash_disputes"] {

@@ -63,7 +63,7 @@ impl Simulation {
                 .is_some_and(|logged| logged.observed_at + retention_ms * MILLISECOND <= time)
     }
 
-    fn find_last_acknowledged_revision(&self, time: Microseconds) -> Revision {
+    pub(super) fn find_last_acknowledged_revision(&self, time: Microseconds) -> Revision {
         let attempts = self.clients.requests.iter().flat_map(|state| &state.attempts);
         let revisions = attempts.filter_map(|attempt| match &attempt.result {
             Some((WriteResult::Committed(commit), received_at)) if *received_at < time => {

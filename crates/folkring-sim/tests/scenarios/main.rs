@@ -16,6 +16,7 @@ mod fixed_seeds;
 mod fixture;
 mod fuzzing;
 mod gray_faults;
+mod keys;
 mod large_replies;
 mod log_distribution;
 mod log_time;

@@ -210,6 +210,12 @@ fn keys_are_hidden_from_solvers_and_other_members() {
         caller.put_offer(&path, json!({})).expect_error(403, "PERMISSION_DENIED", "member_id");
     }
     assert_eq!(solver.get_offer(&offer)["offer_key"], Value::Null);
+    for (caller, expected) in [(&api, json!("key")), (&solver, Value::Null)] {
+        let event = caller
+            .follow_changes(parse_u64(&offer["version"]) - 1)
+            .find(|event| event["offers"] != json!([]));
+        assert_eq!(event.unwrap()["offers"][0]["offer_key"], expected);
+    }
 }
 
 #[test]
