@@ -13,11 +13,10 @@ from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 from pathlib import Path
 
-from tools.generate_fixture import ARCHIVE_SETTINGS, SETTINGS, Recorder, record_until_archived
+from tools.generate_fixture import Recorder
 from tools.local_cluster import ENVIRONMENT, TIMEOUT_S, LocalCluster, create_cluster_directory, wait_until
 
-# Of release 0.1.0, for which newer servers wrap their records. That release cannot restore those.
-WRAPPED_BACKUP_VERSION = 2
+RELEASE_0_1_0_BACKUP_VERSION = 2
 HEADER = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive\n"
 
 
@@ -90,66 +89,23 @@ def read_backup_version(location: Path) -> int:
     return int(json.loads((location / "archive.json").read_text())["format_version"])
 
 
-def check_restore(
-    binary: Path, client_binary: Path, location: Path, expected: list[str], *options: object
-) -> str:
+def check_restore(binary: Path, client_binary: Path, location: Path, expected: list[str]) -> str:
     """Returns the state hash."""
     with create_cluster_directory(binary) as restored:
-        state_hash = restored.run_command("restore", location, *options)["state_hash"]
-        restored.run_command("cluster", "start", *(options or ("--archive", restored.directory / "history")))
+        state_hash = restored.run_command("restore", location)["state_hash"]
+        restored.run_command("cluster", "start", "--archive", restored.directory / "history")
         assert export_state(LocalCluster(client_binary, restored.directory)) == expected
     return str(state_hash)
 
 
-def check_backups(old: LocalCluster, new: LocalCluster, old_version: int) -> None:
-    """The new release restores a backup by either command line. The old one restores or refuses it."""
-    expected = export_state(old)
-    for index, cluster in enumerate((old, new)):
-        location = old.directory / f"backup-{index}"
-        state_hash = cluster.run_command("backup", location)["state_hash"]
-        assert check_restore(new.binary, old.binary, location, expected) == state_hash
-        version = read_backup_version(location)
-        if version == old_version != WRAPPED_BACKUP_VERSION:
-            assert check_restore(old.binary, old.binary, location, expected) == state_hash
-            continue
-        with create_cluster_directory(old.binary) as restored:
-            expect_failure(
-                restored, f"format_version {version}" if cluster is new else "", "restore", location
-            )
-            assert not (restored.directory / "bundle/cluster.json").exists()
-
-
-def check_old_follower(old: LocalCluster, new: LocalCluster) -> None:
-    """The old `backup --follow` outlives the upgrade of a cluster with a history archive.
-
-    Both releases restore its backup, also after the new one has added a snapshot that refers to new catalogs.
-    """
-    location, archive_option = old.directory / "backup", f"--archive={old.directory / 'history'}"
-    settings = [f"--set={setting}" for setting in SETTINGS + ARCHIVE_SETTINGS]
-    old.run_command("cluster", "start", "--shards=2", archive_option, *settings)
-    recorder = Recorder(old.connect_api())
-    record_until_archived(old, recorder)
-    command = old.build_command("backup", location, "--follow", "--interval-ms=100")
-    with subprocess.Popen(command, env=ENVIRONMENT, stderr=subprocess.DEVNULL) as follower:
-        try:
-            wait_until(lambda: any(location.glob("manifests/*.json")))
-            new.run_command("cluster", "restart")
-            new.run_command("token", "revoke", "--subject=fleet")
-            catalog_directory = old.directory / "history/history-1/catalogs"
-            min_catalog_count = len(list(catalog_directory.iterdir())) + 6
-            while len(list(catalog_directory.iterdir())) < min_catalog_count:
-                recorder.record_loop()
-                time.sleep(0.1)
-            revision = int(recorder.api.send_request("/v1/offers")["revision"])
-            wait_until(lambda: follower.poll() is not None or any(location.glob(f"*/*{revision:020}*")))
-            assert follower.poll() is None, "the old `backup --follow` has exited"
-        finally:
-            follower.kill()
-    for _ in range(2):
-        for binary in (old.binary, new.binary):
-            check_restore(binary, old.binary, location, export_state(old), archive_option)
-        recorder.record_loop()
-        new.run_command("backup", location)
+def check_backups(old: LocalCluster, new: LocalCluster, location: Path) -> None:
+    """Only the new release continues the old one's archive at `location`, and restores it afterwards."""
+    expect_failure(old, "release", "backup", location)
+    state_hash = new.run_command("backup", location)["state_hash"]
+    assert check_restore(new.binary, old.binary, location, export_state(old)) == state_hash
+    with create_cluster_directory(old.binary) as restored:
+        expect_failure(restored, f"format_version {read_backup_version(location)}", "restore", location)
+        assert not (restored.directory / "bundle/cluster.json").exists()
 
 
 def read_machine_files(directory: Path) -> dict[Path, bytes]:
@@ -185,11 +141,11 @@ def check_upgrade(old: LocalCluster, new: LocalCluster, offer_count: int) -> Non
         recorder.api.send_request(f"/v1/members/{body['member_id']}/cancel-all", {"request_id": "cancel"})
     assert set(export_state(old)) == expected
     check_client_commands(old, 12 + 2 * offer_count)
-    check_backups(old, new, old_version)
+    check_backups(old, new, old.directory / "first-backup")
 
     new.run_command("cluster", "stop")
     expected_files = read_machine_files(new.directory)
-    is_release_0_1_0 = old_version == WRAPPED_BACKUP_VERSION
+    is_release_0_1_0 = old_version == RELEASE_0_1_0_BACKUP_VERSION
     expect_failure(
         old,
         "belongs to cluster 00000000-" if is_release_0_1_0 else "which this release does not support",
@@ -200,10 +156,6 @@ def check_upgrade(old: LocalCluster, new: LocalCluster, offer_count: int) -> Non
     changed_paths = {path for path, _ in read_machine_files(new.directory).items() ^ expected_files.items()}
     assert not changed_paths, f"the old server changed {changed_paths}"
     print("The old command line works, and the old server refuses the upgraded data.")
-    if not is_release_0_1_0:
-        with create_cluster_directory(new.binary) as cluster:
-            check_old_follower(LocalCluster(old.binary, cluster.directory), cluster)
-        print("The old `backup --follow` continues, and both releases restore its archive.")
 
 
 def main() -> None:

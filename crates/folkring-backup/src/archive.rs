@@ -18,9 +18,8 @@ use crate::store::{Store, StoreError, read_mount_depth};
 
 const IDENTITY_NAME: &str = "archive.json";
 const CHECKSUM_FIELD: &str = "checksum";
-const FORMAT_VERSION: u32 = 4;
-/// An archive keeps its version, so that the release that created it can still continue it, and restore the snapshots
-/// from before an upgrade.
+const FORMAT_VERSION: u32 = 5;
+/// A backup raises the version of an archive that it continues, so that no older release misreads the new objects.
 const MIN_FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -150,9 +149,11 @@ impl Archive {
             Identity { format_version: FORMAT_VERSION, cluster_id: cluster_id.to_owned(), written_at: None };
         let contents = Bytes::from(serde_json::to_vec(&identity)?);
         // A concurrent backup would notice an overwrite, but not all storage can create an object conditionally.
-        if read_identity(&store, location).await?.is_none()
-            && store.create_object(IDENTITY_NAME, contents.clone()).await.is_err()
-        {
+        let must_overwrite = match read_identity(&store, location).await? {
+            Some(stored) => stored.cluster_id == cluster_id && stored.format_version < FORMAT_VERSION,
+            None => store.create_object(IDENTITY_NAME, contents.clone()).await.is_err(),
+        };
+        if must_overwrite {
             let result = store.write_object(IDENTITY_NAME, contents).await;
             result.with_context(|| format!("cannot write {IDENTITY_NAME} in {location}"))?;
         }
@@ -396,14 +397,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn new_archive_has_format_4_and_an_older_one_keeps_its_version() {
+    async fn new_or_continued_archive_has_format_5() {
         let directory = tempfile::tempdir().unwrap();
         let open_version = async || {
             let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await;
             archive.ok().map(|archive| archive.identity.format_version)
         };
-        assert_eq!(open_version().await, Some(4));
-        for (version, expected) in [(1, None), (2, Some(2)), (3, Some(3)), (5, None)] {
+        assert_eq!(open_version().await, Some(5));
+        for (version, expected) in [(1, None), (2, Some(5)), (4, Some(5)), (6, None)] {
             let identity = serde_json::json!({ "format_version": version, "cluster_id": "cluster" });
             std::fs::write(directory.path().join(IDENTITY_NAME), identity.to_string()).unwrap();
             assert_eq!(open_version().await, expected);

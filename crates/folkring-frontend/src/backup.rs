@@ -6,7 +6,7 @@ use folkring_protocol::codec::encode_value;
 use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_protocol::map::{TimeFloors, TimeRewinds};
 use folkring_protocol::query::{Scan, ScanItems, ScanTable};
-use folkring_protocol::shard::backup::{BackupPage, BackupRequest, BackupStart};
+use folkring_protocol::shard::backup::{BACKUP_FORMAT_VERSION, BackupPage, BackupRequest, BackupStart};
 
 use crate::Service;
 use crate::auth::Caller;
@@ -20,12 +20,15 @@ impl Service {
         request: v1::ReadBackupRequest,
     ) -> ApiResult<v1::BackupData> {
         caller.check_admin_access()?;
-        let (request, _format_version): (_, u8) =
-            postcard::from_bytes(&request.request).map_err(|error| {
-                ApiError::invalid_argument(format!(
-                    "request is not a backup request of this release: {error}"
-                ))
-            })?;
+        let (request, format_version): (_, u8) = postcard::from_bytes(&request.request).map_err(|error| {
+            ApiError::invalid_argument(format!("request is not a backup request of this release: {error}"))
+        })?;
+        if format_version != BACKUP_FORMAT_VERSION {
+            return Err(ApiError::invalid_argument(format!(
+                "request has format_version {format_version}, but the cluster writes {BACKUP_FORMAT_VERSION}; \
+                 run `folkring backup` of the cluster's release"
+            )));
+        }
         let data = match request {
             BackupRequest::Start => {
                 let revision = self.read_revision().await?;
@@ -40,7 +43,6 @@ impl Service {
             }
             BackupRequest::Log { after_revision } => {
                 read_core!(let ReadResponse::Log(batches) = self, ReadRequest::Log { after_revision });
-                // The `backup` of earlier releases ignores the bytes after `batches`.
                 encode_value(&(batches, self.read_time_rewinds().await?))
             }
             BackupRequest::Completed { age_ms } => {

@@ -17,8 +17,8 @@ pub const RECORD_ALIGNMENT: usize = 8;
 pub const WRITE_INCREMENT_BYTES: usize = 256 << 10;
 /// Background writers sync after this much, which bounds what a log sync flushes from the disk's cache.
 const SYNC_INCREMENT_BYTES: u64 = 2 << 20;
-const FORMAT_VERSION: u32 = 4;
-/// Versions 3 and 4 only add kinds of payloads, which an older reader would take for corruption.
+const FORMAT_VERSION: u32 = 5;
+/// Versions 3 to 5 only add kinds of payloads, which an older reader would take for corruption.
 const MIN_FORMAT_VERSION: u32 = 2;
 const FLAG_BIT: u32 = 1 << 31;
 const MAXIMUM_READ_AHEAD_BYTES: usize = 128 << 10;

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::query::ScanCursor;
 
-/// Follows each [`BackupRequest`]. A gateway refuses a request without it.
-pub const BACKUP_FORMAT_VERSION: u8 = 3;
+/// Follows each [`BackupRequest`]. A gateway refuses any other, because an older `backup` cannot decode keyed offers.
+pub const BACKUP_FORMAT_VERSION: u8 = 5;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum BackupRequest {

@@ -59,7 +59,7 @@ fn detects_each_corrupt_byte_and_each_truncation() {
 
 #[test]
 fn older_or_newer_format_version_is_not_corruption() {
-    for other_version in [1_u32, 5] {
+    for other_version in [1_u32, 6] {
         let (disk, file_system, _) = create_disk(0);
         let mut header = [&b"FKCP"[..], &other_version.to_le_bytes(), &[0; 8]].concat();
         header.extend(xxhash_rust::xxh3::xxh3_64(&header).to_le_bytes());

@@ -10,7 +10,7 @@ use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::local::LocalCluster;
 use folkring_protocol::batch::CommittedBatch;
 use folkring_protocol::codec::{decode_value, encode_value};
-use folkring_protocol::shard::backup::BackupRequest;
+use folkring_protocol::shard::backup::{BACKUP_FORMAT_VERSION, BackupRequest};
 use serde_json::{Value, json};
 
 use crate::api::{Api, parse_u64, wait_until};
@@ -31,16 +31,24 @@ fn start_restored_cluster(cluster: &LocalCluster, location: &str) {
     run_command(cluster.directory(), "cluster start").unwrap();
 }
 
+fn encode_log_request(format_version: u8) -> Vec<u8> {
+    encode_value(&(BackupRequest::Log { after_revision: Revision(0) }, format_version))
+}
+
 #[test]
-fn log_for_a_backup_of_release_0_1_0_has_no_map() {
+fn log_for_a_backup_has_no_map_and_needs_the_current_format() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
     api.post_offer(json!({}));
     run_command(cluster.directory(), "token revoke --subject fleet").unwrap();
     api.post_offer(json!({}));
-    let request = encode_value(&BackupRequest::Log { after_revision: Revision(0) });
+    let request = encode_log_request(BACKUP_FORMAT_VERSION);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime.block_on(connect_client(&api));
+    let old_request = v1::ReadBackupRequest { request: encode_log_request(3) };
+    let call = client
+        .call_with_retry(old_request, |mut stub, request| async move { stub.read_backup(request).await });
+    assert!(runtime.block_on(call).unwrap_err().to_string().contains("format_version 3"));
     // A follower answers with what it has applied.
     wait_until(|| {
         let request = v1::ReadBackupRequest { request: request.clone() };
@@ -145,7 +153,7 @@ fn follower_copies_the_log_while_it_lists_an_archive_whose_end_record_is_missing
     let client = runtime.block_on(connect_client(&api));
     wait_until(|| {
         (0..20).for_each(|_| drop(api.post_offer(json!({}))));
-        let request = encode_value(&BackupRequest::Log { after_revision: Revision(0) });
+        let request = encode_log_request(BACKUP_FORMAT_VERSION);
         let call = client
             .call_with_retry(v1::ReadBackupRequest { request }, |mut stub, request| async move {
                 stub.read_backup(request).await
