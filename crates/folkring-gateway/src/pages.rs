@@ -221,7 +221,7 @@ impl Pages {
         self.waiter_count -= waiters.len();
         waiters.into_iter().for_each(|waiter| self.answer_waiter(context, &key, waiter, result.clone()));
         if let Ok(response @ ReadResponse::Scan { items, .. }) = &result {
-            let byte_count = size_of::<(PageKey, Page, CacheEntry)>() + items.measure().1;
+            let byte_count = size_of::<(PageKey, Page, CacheEntry)>() + items.count_bytes();
             self.cache_byte_count += byte_count;
             self.cache_entries.push_back(CacheEntry {
                 key,
@@ -286,7 +286,12 @@ mod tests {
 
     fn build_items(slot: u16) -> ScanItems {
         let columns = slot.to_le_bytes().to_vec().into();
-        ScanItems::OfferColumns(vec![ColumnChunk { offer_count: 1, columns, public_length: 1 }])
+        ScanItems::OfferColumns(vec![ColumnChunk {
+            offer_count: 1,
+            want_count: 1,
+            columns,
+            public_length: 1,
+        }])
     }
 
     /// Every running gateway of 100 machines reads every page. Returns the number of queries that shards received.

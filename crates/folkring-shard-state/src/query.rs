@@ -205,9 +205,11 @@ impl ShardState {
                     encoder.push_offer(&offer.into_offer());
                 });
                 let offer_count = encoder.count_entries() as u32;
+                let want_count = encoder.count_rows() as u32 - offer_count;
                 let (columns, public_length) = encoder.take_block();
                 let chunk = (offer_count > 0).then(|| ColumnChunk {
                     offer_count,
+                    want_count,
                     columns: columns.into(),
                     public_length,
                 });

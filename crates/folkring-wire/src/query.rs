@@ -114,6 +114,7 @@ pub enum ScanItems {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ColumnChunk {
     pub offer_count: u32,
+    pub want_count: u32,
     pub columns: Bytes,
     /// The length of the prefix without client references.
     pub public_length: usize,
@@ -178,7 +179,7 @@ pub fn get_slot_start(slot: Slot) -> ScanCursor {
 }
 
 impl ScanItems {
-    /// Returns the item count and the approximate size in bytes.
+    /// Returns the item count and the approximate size in bytes without compression.
     pub fn measure(&self) -> (usize, usize) {
         match self {
             Self::Offers(offers) => {
@@ -188,8 +189,22 @@ impl ScanItems {
             Self::Backup(chunks) => (chunks.len(), chunks.iter().map(|(_, chunk)| chunk.len()).sum()),
             Self::OfferColumns(chunks) => (
                 chunks.iter().map(|chunk| chunk.offer_count as usize).sum(),
-                chunks.iter().map(|chunk| chunk.columns.len()).sum(),
+                // The work of reading and decoding a chunk does not shrink with its compression.
+                chunks
+                    .iter()
+                    .map(|chunk| 32 * chunk.offer_count as usize + 5 * chunk.want_count as usize)
+                    .sum(),
             ),
+        }
+    }
+
+    /// The approximate size in memory.
+    pub fn count_bytes(&self) -> usize {
+        match self {
+            Self::OfferColumns(chunks) => {
+                chunks.iter().map(|chunk| size_of_val(chunk) + chunk.columns.len()).sum()
+            }
+            _ => self.measure().1,
         }
     }
 
@@ -201,5 +216,18 @@ impl ScanItems {
             (Self::OfferColumns(chunks), Self::OfferColumns(more)) => chunks.extend(more),
             _ => unreachable!("a scan returns one kind of item"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compression_reduces_the_memory_of_a_chunk_but_not_its_measure() {
+        let chunk =
+            ColumnChunk { offer_count: 2, want_count: 2048, columns: vec![0; 40].into(), public_length: 40 };
+        let items = ScanItems::OfferColumns(vec![chunk]);
+        assert!(items.measure().1 > 10_000 && items.count_bytes() < 200);
     }
 }
