@@ -105,3 +105,64 @@ impl FailureDetector {
         false
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use folkring_wire::NodeId;
+
+    use super::*;
+
+    /// The leader sends a message every 5 ms until 1,000 ms. `get_delay_ms` receives its send time, and this follower polls
+    /// in each millisecond outside `stall_ms`. Returns when the leader is first overdue.
+    fn find_suspicion_ms(
+        liveness: Liveness,
+        get_delay_ms: impl Fn(u64) -> u64,
+        stall_ms: std::ops::Range<u64>,
+    ) -> Option<u64> {
+        let context = &mut Context::new(NodeId(1), 1, Default::default(), Default::default());
+        let (mut detector, mut sent_times_ms) =
+            (FailureDetector::default(), (0..=1_000).step_by(5).peekable());
+        (0..2_000).filter(|now_ms| !stall_ms.contains(now_ms)).find(|&now_ms| {
+            context.now = Instant(now_ms * 1_000);
+            // A stall can fall between the driver's read and the poll.
+            let is_overdue = detector.poll(context);
+            while let Some(sent_ms) =
+                sent_times_ms.next_if(|&sent_ms| sent_ms + get_delay_ms(sent_ms) <= now_ms)
+            {
+                detector.record_message(context, liveness, 7_000_000 + sent_ms * 1_000, Duration::ZERO);
+            }
+            is_overdue
+        })
+    }
+
+    const BUSY: Liveness = Liveness { term: 1, is_busy: true, backoff_ms: 0 };
+
+    #[test]
+    fn timeout_follows_the_leaders_state_but_not_its_distance() {
+        for (liveness, expected_ms) in [
+            (BUSY, 42),
+            (Liveness { backoff_ms: 19_000, ..BUSY }, 42),
+            (Liveness { backoff_ms: 41_000, ..BUSY }, 165),
+            (Liveness { backoff_ms: u32::MAX, ..BUSY }, 330),
+            (Liveness { is_busy: false, ..BUSY }, 330),
+        ] {
+            for delay_ms in [0, 300] {
+                assert_eq!(
+                    find_suspicion_ms(liveness, |_| delay_ms, 0..0),
+                    Some(1_000 + delay_ms + expected_ms)
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn growing_backlog_makes_the_leader_overdue_although_messages_arrive() {
+        let suspicion_ms = find_suspicion_ms(BUSY, |sent_ms| sent_ms.saturating_sub(200) / 2, 0..0);
+        assert!((280..330).contains(&suspicion_ms.unwrap()), "{suspicion_ms:?}");
+    }
+
+    #[test]
+    fn own_stall_does_not_make_the_leader_overdue() {
+        assert_eq!(find_suspicion_ms(BUSY, |_| 1, 300..700), Some(1_043));
+    }
+}

@@ -77,7 +77,11 @@ impl Consensus {
         let feeds_storage = |append: &LibraryMessage| self.is_storage_feeder(context, RaftId(append.to));
         // A slow follower ends its chain, where it delays no other.
         appends.sort_unstable_by_key(|append| {
-            (!feeds_storage(append), self.delays.is_slow_follower(RaftId(append.to)), append.to)
+            (
+                !feeds_storage(append),
+                self.slow_leader.is_slow_follower(RaftId(append.to).node_id()),
+                append.to,
+            )
         });
         let chain_count = (self.membership.voters.len() / 2)
             .max(appends.len().div_ceil(2))

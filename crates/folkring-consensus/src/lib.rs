@@ -9,14 +9,19 @@ mod catch_up;
 mod clock;
 pub mod completion;
 mod delays;
+mod disk_lag;
 pub mod durable_mark;
 mod failure_detector;
 mod forwarding;
+mod handover;
 pub mod log;
+mod outbox;
 mod peers;
 mod raft_codec;
 mod recovery;
 mod replication;
+mod round_trips;
+mod slow_leader;
 mod snapshot_download;
 mod storage;
 mod superseded_id;
@@ -24,7 +29,7 @@ mod takeover;
 mod timers;
 pub mod voter_changes;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -42,14 +47,19 @@ use raft::{ProgressState, Raft, StateRole};
 use self::catch_up::CatchUpTimers;
 pub use self::clock::CLOCK_TOLERANCE_MS;
 use self::clock::{BoundedClock, JumpDetector};
-use self::delays::Delays;
+use self::delays::LogActivity;
+use self::disk_lag::DiskLagDetector;
 pub use self::durable_mark::DurableMark;
 use self::durable_mark::MarkQueue;
 use self::failure_detector::FailureDetector;
 use self::forwarding::chain::ChainSwitch;
+use self::handover::HandoverTimer;
 use self::log::{EntryLog, Vote, WrittenRecord};
+use self::outbox::{HeldMessage, Outbox};
 use self::peers::Peer;
 use self::recovery::Recovery;
+use self::round_trips::RoundTripMeter;
+use self::slow_leader::SlowLeaderPolicy;
 use self::snapshot_download::SnapshotDownload;
 use self::storage::{RaftStorage, build_tracker};
 use self::takeover::Takeover;
@@ -58,14 +68,6 @@ use self::timers::{ELECTION_TICKS, Timers};
 /// Together these bound the bytes in flight to one follower.
 const MAX_INFLIGHT_APPEND_COUNT: usize = 128;
 const MAX_APPEND_BYTES: u64 = 64 << 10;
-
-struct HeldMessage {
-    required_write_count: u64,
-    to: NodeId,
-    message_type: MessageType,
-    message: SequencerMessage,
-    is_delayed: bool,
-}
 
 pub struct Consensus {
     raft: Raft<RaftStorage>,
@@ -79,14 +81,17 @@ pub struct Consensus {
     jump_detector: JumpDetector,
     catch_up_timers: CatchUpTimers,
     chain_switch: ChainSwitch,
-    delays: Delays,
+    activity: LogActivity,
+    round_trips: RoundTripMeter,
+    slow_leader: SlowLeaderPolicy,
+    disk_lag: DiskLagDetector,
+    handover_timer: HandoverTimer,
     failure_detector: FailureDetector,
     takeover: Takeover,
     snapshot_download: Option<SnapshotDownload>,
-    held_messages: VecDeque<HeldMessage>,
+    outbox: Outbox,
     /// The response to the message that is being handled may wait for the next tick.
     may_delay_response: bool,
-    delayed_response: Option<HeldMessage>,
     committed_batches: Vec<CommittedBatch>,
     stable_revision: Revision,
 }
@@ -117,13 +122,16 @@ impl Consensus {
             jump_detector: JumpDetector::default(),
             catch_up_timers: CatchUpTimers::default(),
             chain_switch: ChainSwitch::default(),
-            delays: Delays::default(),
+            activity: LogActivity::default(),
+            round_trips: RoundTripMeter::default(),
+            slow_leader: SlowLeaderPolicy::default(),
+            disk_lag: DiskLagDetector::default(),
+            handover_timer: HandoverTimer::default(),
             failure_detector: FailureDetector::default(),
             takeover: Takeover::default(),
             snapshot_download: None,
-            held_messages: VecDeque::new(),
+            outbox: Outbox::default(),
             may_delay_response: false,
-            delayed_response: None,
             committed_batches: Vec::new(),
             stable_revision: Revision(0),
         };
@@ -229,9 +237,9 @@ impl Consensus {
             return;
         }
         self.observe_peer(context, sender);
-        self.delays.record_message(context, from, timing, self.get_leader() == Some(from));
+        self.record_timing(context, from, timing);
         if let Some(liveness) = sender.liveness.filter(|liveness| liveness.term >= self.term()) {
-            let quorum_delay = self.delays.quorum_delay().unwrap_or_default();
+            let quorum_delay = self.round_trips.quorum_delay().unwrap_or_default();
             self.failure_detector.record_message(context, liveness, sender.tick_clock.clock_us, quorum_delay);
         }
         let is_for_this_incarnation = recipient_incarnation == Some(context.incarnation);
@@ -261,16 +269,7 @@ impl Consensus {
 
     pub fn finish_write(&mut self, context: &mut Context, records: &[WrittenRecord]) {
         self.log_mut().finish_write(records);
-        let write_count = self.log().completed_write_count();
-        while let Some(held) =
-            self.held_messages.pop_front_if(|held| held.required_write_count <= write_count)
-        {
-            if held.is_delayed {
-                self.delayed_response = Some(held);
-            } else {
-                context.send_message(held.to, Message::Sequencer(held.message));
-            }
-        }
+        self.outbox.release_messages(context, self.log().completed_write_count());
         self.run_step(context, |raft| {
             for record in records {
                 if record.is_snapshot {
@@ -377,19 +376,7 @@ impl Consensus {
         if !needs_sync || required_write_count == self.log().completed_write_count() {
             return context.send_message(to, Message::Sequencer(message));
         }
-        // Raft tolerates loss, so only the newest message per peer, type and write is kept. This merges
-        // acknowledgements, and bounds the queue while the disk is stalled.
-        self.held_messages.retain(|held| {
-            (held.required_write_count, held.to, held.message_type)
-                != (required_write_count, to, message_type)
-        });
-        self.held_messages.push_back(HeldMessage {
-            required_write_count,
-            to,
-            message_type,
-            message,
-            is_delayed,
-        });
+        self.outbox.hold_message(HeldMessage { required_write_count, to, message_type, message, is_delayed });
     }
 
     fn describe_sender(&self, context: &Context) -> Sender {
@@ -402,7 +389,7 @@ impl Consensus {
             log_end: self.get_log_end(),
             liveness: self.is_leader().then(|| Liveness {
                 term: self.term(),
-                is_busy: self.delays.will_stay_busy(context.now),
+                is_busy: self.activity.will_stay_busy(context.now),
                 backoff_ms: self.failure_detector.get_backoff_ms(context.now),
             }),
             suspected_term: self.takeover.get_suspected_term(),

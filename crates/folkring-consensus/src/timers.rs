@@ -1,12 +1,13 @@
-//! Elections, heartbeats and the leader's handover. These timers replace the library's, which are unseeded.
+//! The Raft tick: heartbeats, and the elections that no [takeover](crate::takeover) has made needless. These timers replace
+//! the library's, which are unseeded.
 //!
-//! Missed ticks are not made up, so a process that was descheduled reads its queued messages before it suspects
-//! anyone. Voters campaign in turn rather than at random times, which avoids split votes.
+//! Missed ticks are not made up, so a process that was descheduled reads its queued messages before it campaigns. Voters
+//! campaign in turn rather than at random times, which avoids split votes.
 
 use folkring_role::{Context, Pacer};
 use folkring_wire::sequencer::membership::RaftId;
 use folkring_wire::sequencer::message::Body;
-use folkring_wire::{Message, NodeId, Role};
+use folkring_wire::{Instant, Message, NodeId, Role};
 use raft::StateRole;
 use raft::eraftpb::MessageType;
 
@@ -14,12 +15,10 @@ use crate::{Consensus, build_local_message};
 
 /// Ticks per `election_timeout`.
 pub(crate) const ELECTION_TICKS: usize = 16;
-const HEARTBEAT_TICKS: usize = 3;
+pub(crate) const HEARTBEAT_TICKS: usize = 3;
 /// Between the campaigns of two successive voters.
 const STAGGER_TICKS: usize = 2;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
-/// After a handover that did not succeed, the leader serves for this long before it tries again.
-const HANDOVER_RETRY_TICKS: usize = 4 * ELECTION_TICKS;
 
 #[derive(Default)]
 pub(crate) struct Timers {
@@ -29,13 +28,9 @@ pub(crate) struct Timers {
     failed_election_count: u32,
     heartbeat_last_index: u64,
     heartbeat_commit_index: u64,
-    previous_commit_index: u64,
-    previous_persisted_index: u64,
-    /// Consecutive ticks at which this leader's disk was stalled, or lacked what was committed a tick earlier.
-    disk_lag_ticks: usize,
-    /// When the last handover began, or its successor last acknowledged a further entry.
-    handover_tick: Option<usize>,
-    successor_match_index: u64,
+    /// At the last three ticks, oldest first.
+    pub commit_indexes: [u64; 3],
+    pub comparison_due_at: Instant,
     leader_probe_tick: usize,
 }
 
@@ -46,9 +41,9 @@ impl Consensus {
         let tick_interval = context.settings.election_timeout() / ELECTION_TICKS as u32;
         if self.timers.pacer.poll_periodic(context, tick_interval) {
             self.timers.tick_count += 1;
-            if let Some(response) = self.delayed_response.take() {
-                context.send_message(response.to, Message::Sequencer(response.message));
-            }
+            self.timers.commit_indexes.rotate_left(1);
+            self.timers.commit_indexes[2] = self.applied().index();
+            self.outbox.send_delayed_response(context);
             if self.get_leader().is_some() {
                 self.timers.failed_election_count = 0;
             }
@@ -86,7 +81,7 @@ impl Consensus {
     }
 
     fn tick_follower(&mut self, context: &mut Context) {
-        (self.timers.disk_lag_ticks, self.timers.handover_tick) = (0, None);
+        (self.disk_lag, self.handover_timer) = Default::default();
         self.raft.election_elapsed += 1;
         let is_timed_out = self.raft.election_elapsed >= self.compute_election_ticks(context);
         if is_timed_out {
@@ -161,98 +156,16 @@ impl Consensus {
         if tick_count.is_multiple_of(2 * ELECTION_TICKS) {
             self.expire_snapshots();
         }
-        self.abort_stalled_handover();
-        // A stalled leader cannot load old entries for a lagging follower, so the commit index can stop too.
-        let persisted_index = self.raft.raft_log.persisted;
-        let is_disk_stalled = persisted_index == self.timers.previous_persisted_index
-            && self.membership.list_voters().any(|voter| self.get_match_index(voter) > persisted_index);
-        self.timers.previous_persisted_index = persisted_index;
-        // Followers commit without a slow leader, but then the slowest of them sets the latency.
-        let is_disk_lagging = is_disk_stalled || persisted_index < self.timers.previous_commit_index;
-        self.timers.previous_commit_index = self.applied().index();
-        self.timers.disk_lag_ticks = if is_disk_lagging { self.timers.disk_lag_ticks + 1 } else { 0 };
-        if self.timers.disk_lag_ticks >= ELECTION_TICKS || self.lacks_space_to_lead(self.raft_id()) {
-            self.hand_over_leadership(context, |_| true);
-        }
-    }
-
-    /// Whether `voter` should leave the leadership to others because its disk is nearly full. If that is so for a majority,
-    /// writes cannot continue for long under any leader.
-    fn lacks_space_to_lead(&self, voter: RaftId) -> bool {
-        let has_space = |voter| match voter == self.raft_id() {
-            true => !self.log().is_disk_nearly_full(),
-            false => self.get_live_peer(voter).is_some_and(|peer| !peer.sender.is_disk_nearly_full),
-        };
-        !has_space(voter) && self.membership.compute_majority_value(|other| has_space(other).into()) == 1
+        self.tick_handover(context);
     }
 
     /// The recovering flag of a voter that has responded to this leader within `max_ticks`.
-    fn get_responsive_flag(&self, voter: RaftId, max_ticks: usize) -> Option<bool> {
+    pub(crate) fn get_responsive_flag(&self, voter: RaftId, max_ticks: usize) -> Option<bool> {
         if voter == self.raft_id() {
             return Some(self.is_recovering());
         }
         let peer =
             self.get_peer(voter).filter(|peer| self.timers.tick_count <= peer.response_tick + max_ticks)?;
         Some(peer.is_response_recovering)
-    }
-
-    /// A leader with a slow link needs time to deliver its backlog, so only a successor without progress is abandoned.
-    fn abort_stalled_handover(&mut self) {
-        let Some(successor) = self.raft.lead_transferee else { return };
-        let (match_index, timers) = (self.get_match_index(RaftId(successor)), &mut self.timers);
-        if std::mem::replace(&mut timers.successor_match_index, match_index) < match_index {
-            timers.handover_tick = Some(timers.tick_count);
-        }
-        if timers.handover_tick.is_some_and(|start| timers.tick_count >= start + ELECTION_TICKS) {
-            self.raft.abort_leader_transfer();
-        }
-    }
-
-    /// The voter to which this leader is handing over.
-    pub fn get_successor(&self) -> Option<NodeId> {
-        self.raft.lead_transferee.map(|successor| RaftId(successor).node_id())
-    }
-
-    /// The voters that the others can elect without this one.
-    pub(crate) fn list_successors(&self) -> Vec<RaftId> {
-        let get_flag =
-            |voter| self.get_responsive_flag(voter, 2 * HEARTBEAT_TICKS).filter(|_| voter != self.raft_id());
-        let voters = self.membership.voters.iter().copied().filter(|_| self.membership.is_quorum(get_flag));
-        voters.filter(|&voter| get_flag(voter) == Some(false) && !self.lacks_space_to_lead(voter)).collect()
-    }
-
-    /// Transfers leadership to the most current eligible voter.
-    pub fn hand_over_leadership(&mut self, context: &mut Context, is_eligible: impl Fn(RaftId) -> bool) {
-        let candidates = self.list_successors().into_iter().filter(|&voter| is_eligible(voter));
-        if let Some(successor) = candidates.max_by_key(|&voter| self.get_match_index(voter)) {
-            self.begin_handover(context, successor);
-        }
-    }
-
-    pub fn request_leadership(&self, context: &mut Context, leader: NodeId) {
-        if !self.is_recovering() {
-            context.send_message(
-                leader,
-                Message::Sequencer(self.build_message(context, leader, Body::RequestLeadership)),
-            );
-        }
-    }
-
-    /// Returns whether the handover has begun.
-    pub(crate) fn begin_handover(&mut self, context: &mut Context, successor: RaftId) -> bool {
-        let tick_count = self.timers.tick_count;
-        let is_too_early =
-            self.timers.handover_tick.is_some_and(|start| tick_count < start + HANDOVER_RETRY_TICKS);
-        if is_too_early
-            || !self.is_leader()
-            || !self.membership.voters.contains(&successor)
-            || self.lacks_space_to_lead(successor)
-        {
-            return false;
-        }
-        context.count_event("sequencer_handovers");
-        self.timers.handover_tick = Some(tick_count);
-        self.step_message(context, build_local_message(MessageType::MsgTransferLeader, successor.0));
-        true
     }
 }

@@ -1,40 +1,53 @@
 //! Passes a leader's health reports and its controller's timers to its successor.
 //!
-//! Handovers can be more frequent than `replacement_delay`. If each one restarted the timers, a dead node would never
-//! be replaced. The state is soft: a successor that does not receive it starts afresh, like an elected leader.
+//! Handovers, and takeovers from a leader that had only stalled, can be more frequent than `replacement_delay`. If each one
+//! restarted the timers, a dead node would never be replaced. So a sequencer that stops leading sends its state to the next
+//! leader. The state is soft: a successor that does not receive it in time starts afresh.
 
 use bytes::Bytes;
 use folkring_consensus::Consensus;
 use folkring_role::Context;
-use folkring_wire::Message;
 use folkring_wire::codec::{decode_value, encode_value};
+use folkring_wire::{Instant, Message};
 
 use crate::leader::Leader;
 
 #[derive(Default)]
 pub(crate) struct Handover {
-    sent_term: u64,
-    /// With the term of its sender.
+    /// Each with the term in which it was led.
+    unsent_state: Option<(u64, Bytes)>,
     pub received_state: Option<(u64, Bytes)>,
+    /// Later, a leader's own observations are better than its predecessor's.
+    import_deadline: Instant,
 }
 
 impl Handover {
-    pub fn poll(&mut self, context: &mut Context, consensus: &Consensus, leader: &mut Leader) {
+    pub fn export_state(&mut self, context: &Context, mut leader: Leader) {
         let term = leader.term;
         let (health, controller, slot_loads) = leader.get_transferable_state();
-        if let Some((_, state)) =
-            self.received_state.take().filter(|&(sender_term, _)| sender_term + 1 == term)
+        self.unsent_state =
+            Some((term, encode_value(&(health.export_reports(context), controller, slot_loads)).into()));
+    }
+
+    pub fn poll_follower(&mut self, context: &mut Context, consensus: &Consensus) {
+        self.import_deadline = context.now + context.settings.health_timeout();
+        if let Some(successor) = consensus.get_leader()
+            && let Some((term, state)) = self.unsent_state.take()
         {
+            context.send_message(successor, Message::LeaderState { term, state });
+        }
+    }
+
+    pub fn poll_leader(&mut self, context: &Context, leader: &mut Leader) {
+        if let Some((term, state)) = self.received_state.take()
+            && term + 1 == leader.term
+            && context.now < self.import_deadline
+        {
+            let (health, controller, slot_loads) = leader.get_transferable_state();
             let (reports, received_controller, received_loads): (_, _, Vec<u32>) = decode_value(&state);
             health.import_reports(context, reports);
             *controller = received_controller;
             slot_loads.copy_from_slice(&received_loads);
-        }
-        if let Some(successor) = consensus.get_successor()
-            && std::mem::replace(&mut self.sent_term, term) != term
-        {
-            let state = encode_value(&(health.export_reports(context), controller, slot_loads)).into();
-            context.send_message(successor, Message::LeaderState { term, state });
         }
     }
 }

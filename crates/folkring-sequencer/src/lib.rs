@@ -108,7 +108,9 @@ impl Sequencer {
         self.publication.append_committed_batches(context, &mut self.consensus);
         let (term, state) = (self.consensus.term(), self.consensus.applied());
         publish_map(context, state);
-        if self.leader.take_if(|leader| leader.term != term || !self.consensus.is_leader()).is_some() {
+        if let Some(leader) = self.leader.take_if(|leader| leader.term != term || !self.consensus.is_leader())
+        {
+            self.handover.export_state(context, leader);
             tracing::info!(term, "this sequencer is no longer the leader");
             self.publication.clear_subscriptions();
             self.spare_certifier = Some(create_certifier(context));
@@ -346,7 +348,7 @@ impl RoleMachine for Sequencer {
         self.consensus.poll(context);
         self.follow_consensus(context);
         if let Some(leader) = &mut self.leader {
-            self.handover.poll(context, &self.consensus, leader);
+            self.handover.poll_leader(context, leader);
             leader.poll(context, &mut self.consensus);
             self.publication.poll_leader(context, &self.consensus);
             self.map_sender.poll(context, &leader.health);
@@ -354,6 +356,7 @@ impl RoleMachine for Sequencer {
             if let Some(certifier) = &mut self.spare_certifier {
                 certifier.grow_window(compute_window_entry_count(context));
             }
+            self.handover.poll_follower(context, &self.consensus);
             self.publication.poll_follower(context, &mut self.consensus);
         }
         self.consensus.send_paced_appends(context);

@@ -109,7 +109,7 @@ impl Consensus {
             let follower = RaftId(append.to);
             (
                 self.chain_switch.demotions.iter().position(|demotion| demotion.follower == follower),
-                self.delays.is_slow_follower(follower),
+                self.slow_leader.is_slow_follower(follower.node_id()),
                 !self.is_storage_feeder(context, follower),
                 follower,
             )

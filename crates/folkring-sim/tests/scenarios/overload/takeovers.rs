@@ -3,7 +3,7 @@
 //! Run with `--nocapture` for the simulated figures in `journal/cheap-takeover.md`.
 
 use folkring_protocol::{MachineId, Role};
-use folkring_sim::{Cluster, MILLISECOND, SECOND};
+use folkring_sim::{BudgetRun, Cluster, CrashKind, MILLISECOND, SECOND};
 
 use super::faults::{cut_off_machine, cut_power};
 use super::load_run::{LoadRun, ORDINARY_RATE};
@@ -104,6 +104,23 @@ fn stalls_that_recur_under_every_leader_cause_few_takeovers() {
         run.fixture.cluster.set_paused(leader, false);
     }
     assert_eq!(run.get_counter("sequencer_takeovers"), 3);
+}
+
+#[test]
+fn dead_node_is_replaced_although_stalls_end_each_term_before_the_replacement_delay() {
+    let mut run = BudgetRun::new(40, 0.01);
+    let proxy = run.simulation.cluster.list_nodes(Role::Proxy)[0];
+    run.simulation.cluster.crash_node(proxy, CrashKind::PowerLoss);
+    for _ in 0..2 {
+        run.measure_traffic(15 * SECOND);
+        let leader = run.simulation.cluster.find_leader().unwrap();
+        run.simulation.cluster.set_paused(leader, true);
+        run.measure_traffic(250 * MILLISECOND);
+        run.simulation.cluster.set_paused(leader, false);
+    }
+    run.measure_traffic(8 * SECOND);
+    assert_eq!(crate::slow_nodes::get_counter(&run, "sequencer_takeovers"), 2);
+    assert!(!run.simulation.cluster.map.nodes.contains_key(&proxy));
 }
 
 #[test]
