@@ -2,12 +2,10 @@
 
 use std::borrow::Cow;
 
-use folkring_book::CompactString;
-use icu_normalizer::ComposingNormalizerBorrowed;
-
 use crate::DecimalSeparator;
 
-const GROUP_SEPARATORS: [char; 9] = [',', '.', ' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}', '_'];
+pub(crate) const GROUP_SEPARATORS: [char; 9] =
+    [',', '.', ' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}', '_'];
 
 /// Parses a non-negative integer with optional digit grouping (`1 234`) or zero fraction (`12.00`).
 ///
@@ -62,7 +60,7 @@ fn parse_scientific(text: &str) -> Option<u64> {
 }
 
 /// Accepts groups of three digits and the Indian form `12,34,567`.
-fn is_grouping(groups: &[&str], separators: &[&str]) -> bool {
+pub(crate) fn is_grouping(groups: &[&str], separators: &[&str]) -> bool {
     let [first, middle @ .., last] = groups else { return true };
     separators.iter().all(|separator| *separator == separators[0])
         && first.len() <= 3
@@ -80,6 +78,21 @@ pub(crate) fn is_rounded_number(text: &str) -> bool {
     whole.len() == 1 && [whole, fraction, exponent].into_iter().all(are_digits)
 }
 
+/// Whether `text` is what a spreadsheet saves for a cell that it could not evaluate or display, such as `#NAME?`.
+pub(crate) fn is_error_value(text: &str) -> bool {
+    let is_name = |name: &str| {
+        name.len() >= 3 && name.chars().all(|letter| letter.is_uppercase() || "/0¡¿".contains(letter))
+    };
+    match text.strip_prefix('#') {
+        Some(rest) => {
+            ["N/A", "NV"].contains(&rest)
+                || rest.strip_suffix(['!', '?']).is_some_and(is_name)
+                || (rest.len() >= 2 && rest.bytes().all(|byte| byte == b'#'))
+        }
+        None => text.strip_prefix("Err:").is_some_and(|code| code.len() == 3 && code.parse::<u16>().is_ok()),
+    }
+}
+
 /// Leading apostrophes are skipped so that `=A1` and `'=A1` have different escaped forms.
 fn needs_escape(text: &str) -> bool {
     let text = text.trim_start_matches('\'');
@@ -87,6 +100,7 @@ fn needs_escape(text: &str) -> bool {
         || text.starts_with(char::is_control)
         || text.trim().len() != text.len()
         || is_rounded_number(text)
+        || is_error_value(text)
 }
 
 /// Prefixes an apostrophe to text that a spreadsheet would evaluate, or that the import would trim or refuse.
@@ -97,22 +111,6 @@ pub(crate) fn escape_text(text: &str) -> Cow<'_, str> {
 /// Reverses [`escape_text`]; trims a cell that was not escaped.
 pub(crate) fn unescape_text(cell: &str) -> &str {
     cell.strip_prefix('\'').filter(|text| needs_escape(text)).unwrap_or_else(|| cell.trim())
-}
-
-/// Gives one result for references that a person would take for the same: those that differ only in letter case,
-/// Unicode form, the kind and length of spaces, final periods, or the leading zeros of a number.
-pub(crate) fn normalize_reference(reference: &str) -> CompactString {
-    if reference.bytes().all(|byte| byte.is_ascii_graphic()) {
-        let mut normalized = CompactString::from(remove_leading_zeros(reference.trim_end_matches('.')));
-        normalized.make_ascii_lowercase();
-        return normalized;
-    }
-    let composed = ComposingNormalizerBorrowed::new_nfkc().normalize(reference).to_lowercase();
-    remove_leading_zeros(&Vec::from_iter(composed.trim_end_matches('.').split_whitespace()).join(" ")).into()
-}
-
-fn remove_leading_zeros(text: &str) -> &str {
-    if text.bytes().all(|byte| byte.is_ascii_digit()) { text.trim_start_matches('0') } else { text }
 }
 
 #[cfg(test)]
@@ -163,15 +161,6 @@ mod tests {
             for (text, separator) in [(text, ","), (&swapped_text, ".")] {
                 assert_eq!(parse_integer(text, b',', separator.parse().ok()).ok(), expected, "{text}");
             }
-        }
-    }
-
-    #[test]
-    fn normalizes_ascii_and_other_references_alike() {
-        for (reference, expected) in
-            [("Ab-1.", "ab-1"), ("Ａｂ-1.", "ab-1"), ("A\u{a0} b", "a b"), ("E\u{301}", "é")]
-        {
-            assert_eq!(normalize_reference(reference), expected);
         }
     }
 

@@ -1,19 +1,24 @@
 //! Writes the open offers in the import format, and fills.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io::Write;
 
 use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::columns::decode_offers;
-use folkring_book::{Offer, SLOT_COUNT};
+use folkring_book::limits::MAX_CLIENT_REFERENCE_BYTES;
+use folkring_book::{Offer, OfferId, SLOT_COUNT};
 use folkring_client::{Client, v1};
 
-use crate::cell::{escape_text, normalize_reference};
+use crate::cell::escape_text;
 use crate::header::{COLUMN_NAMES, REQUIRED_COLUMN_COUNT};
-use crate::spool::Spool;
+use crate::known_offers::KnownOffer;
+use crate::spelling::normalize_reference;
+use crate::spool::{Spool, map_partitions};
 use crate::{Result, format_time};
 
-const FILL_COLUMN_NAMES: [&str; 10] = [
+const DUPLICATE_MARKER: &str = " (offer ";
+
+const FILL_COLUMN_NAMES: [&str; 11] = [
     "revision",
     "proposal_id",
     "offer_id",
@@ -24,11 +29,12 @@ const FILL_COLUMN_NAMES: [&str; 10] = [
     "receive_good",
     "receive_quantity",
     "committed_at",
+    "offer_ref",
 ];
 
 /// Collects offers before writing them, because an optional column appears only if some offer needs it.
 pub struct OfferExport {
-    offers: Spool<Offer>,
+    offers: Spool<KnownOffer>,
     offer_count: u64,
     /// Whether `lot_size`, `minimum_fill`, `expires_at`, `offer_id` and `filled_quantity` are needed.
     optional_columns: [bool; 5],
@@ -41,25 +47,25 @@ impl Default for OfferExport {
 }
 
 impl OfferExport {
-    pub fn add_offer(&mut self, mut offer: Offer) -> Result<()> {
-        assign_reference(&mut offer);
+    pub fn add_offer(&mut self, offer: Offer) -> Result<()> {
         self.optional_columns[0] |= offer.lot_size > 0;
         self.optional_columns[1] |= offer.minimum_fill > 0;
         self.optional_columns[2] |= offer.expires_at.is_some();
         self.optional_columns[4] |= offer.filled_quantity > 0;
         self.offer_count += 1;
-        Ok(self.offers.push(&normalize_reference(&offer.client_reference), &offer)?)
+        let offer = KnownOffer::from(offer);
+        Ok(self.offers.push(normalize_reference(&offer.offer_ref), &offer)?)
     }
 
-    fn has_duplicate_reference(&mut self) -> Result<bool> {
-        for index in 0..self.offers.partition_count() {
+    fn has_duplicate_reference(&self) -> Result<bool> {
+        let has_duplicate = |index| {
             let offers = self.offers.read_partition(index)?;
             let mut references = HashSet::with_capacity(offers.len());
-            if !offers.iter().all(|offer| references.insert(normalize_reference(&offer.client_reference))) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+            Ok(!offers.iter().all(|offer| references.insert(normalize_reference(&offer.offer_ref))))
+        };
+        map_partitions(self.offers.partition_count(), has_duplicate)
+            .find(|result| !matches!(result, Ok(false)))
+            .unwrap_or(Ok(false))
     }
 
     /// Returns the number of offers written.
@@ -74,15 +80,18 @@ impl OfferExport {
         for index in 0..self.offers.partition_count() {
             let mut offers = self.offers.read_partition(index)?;
             offers.sort_by_cached_key(|offer| offer.offer_id);
+            if self.optional_columns[3] {
+                rename_duplicates(&mut offers);
+            }
             for offer in offers {
                 let shared_cells = (
-                    escape_text(&offer.client_reference),
-                    offer.member_id,
-                    offer.give_good,
+                    escape_text(&offer.offer_ref),
+                    offer.terms.member_id,
+                    offer.terms.give_good,
                     offer.remaining_quantity(),
                 );
                 let optional_cells = self.format_optional_cells(&offer);
-                for want in &offer.wants {
+                for want in &offer.terms.wants {
                     writer.serialize((
                         &shared_cells,
                         want.good,
@@ -97,11 +106,11 @@ impl OfferExport {
         Ok(self.offer_count)
     }
 
-    fn format_optional_cells(&self, offer: &Offer) -> Vec<String> {
+    fn format_optional_cells(&self, offer: &KnownOffer) -> Vec<String> {
         let cells = [
-            self.optional_columns[0].then(|| offer.lot_size.to_string()),
-            self.optional_columns[1].then(|| offer.minimum_fill.to_string()),
-            self.optional_columns[2].then(|| offer.expires_at.map(format_time).unwrap_or_default()),
+            self.optional_columns[0].then(|| offer.terms.lot_size.to_string()),
+            self.optional_columns[1].then(|| offer.terms.minimum_fill.to_string()),
+            self.optional_columns[2].then(|| offer.terms.expires_at.map(format_time).unwrap_or_default()),
             self.optional_columns[3].then(|| offer.offer_id.to_string()),
             self.optional_columns[4].then(|| offer.filled_quantity.to_string()),
         ];
@@ -109,11 +118,22 @@ impl OfferExport {
     }
 }
 
-/// An offer without a client reference gets its id as `offer_ref`.
-pub(crate) fn assign_reference(offer: &mut Offer) {
-    if offer.client_reference.is_empty() {
-        offer.client_reference = offer.offer_id.0.to_string().into();
+/// An `offer_ref` must be unique among the offers of a member, so an offer without a key adds its id to one that is not.
+fn rename_duplicates(offers: &mut [KnownOffer]) {
+    let mut counts = HashMap::<_, usize>::new();
+    let get_key = |offer: &KnownOffer| (offer.terms.member_id, offer.offer_ref.clone());
+    offers.iter().for_each(|offer| *counts.entry(get_key(offer)).or_default() += 1);
+    for offer in offers.iter_mut().filter(|offer| !offer.has_key && counts[&get_key(offer)] > 1) {
+        let suffix = format!("{DUPLICATE_MARKER}{})", offer.offer_id);
+        let length = offer.offer_ref.floor_char_boundary(MAX_CLIENT_REFERENCE_BYTES - suffix.len());
+        offer.offer_ref = [&offer.offer_ref[..length], &suffix].concat().into();
     }
+}
+
+/// Reverses [`rename_duplicates`].
+pub(crate) fn split_duplicate_reference(offer_ref: &str) -> Option<(&str, OfferId)> {
+    let (reference, offer_id) = offer_ref.strip_suffix(')')?.rsplit_once(DUPLICATE_MARKER)?;
+    Some((reference, OfferId(offer_id.parse().ok()?)))
 }
 
 /// Text is always quoted, so that a spreadsheet that splits at semicolons or tabs finds no formula in it.
@@ -159,10 +179,15 @@ pub async fn export_fills(
         let page =
             client.list_fills(v1::ListFillsRequest { page_size: MAX_PAGE_SIZE as u32, page_token }).await?;
         for fill in &page.fills {
+            let offer_ref = match fill.offer_key.as_ref().unwrap_or(&fill.client_reference) {
+                reference if reference.is_empty() => fill.offer_id.to_string().into(),
+                reference => escape_text(reference),
+            };
             writer.serialize((
                 (fill.revision, escape_text(&fill.proposal_id), fill.offer_id, fill.version, fill.member_id),
                 (fill.give_good, fill.give_quantity, fill.receive_good, fill.receive_quantity),
                 fill.committed_at.and_then(|time| time.to_unix_ms()).map(format_time),
+                offer_ref,
             ))?;
         }
         fill_count += page.fills.len() as u64;

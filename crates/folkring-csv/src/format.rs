@@ -9,6 +9,8 @@ pub struct FileFormat {
     pub encoding: Option<Encoding>,
     pub decimal_separator: Option<DecimalSeparator>,
     pub date_order: Option<DateOrder>,
+    /// References that differ are different offers, however similar they are.
+    pub has_exact_references: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -23,8 +23,8 @@ pub(crate) enum Column {
     FilledQuantity,
 }
 
-/// Indexed by [`Column`]. `offer_id` only distinguishes offers that share an `offer_ref`, and `filled_quantity` only
-/// marks a `quantity` as a remainder.
+/// Indexed by [`Column`]. `offer_id` distinguishes members' offers that share an `offer_ref`, or names an offer without a
+/// key. `filled_quantity` only marks a `quantity` as a remainder.
 pub(crate) const COLUMN_NAMES: [&str; 12] = [
     "offer_ref",
     "member_id",

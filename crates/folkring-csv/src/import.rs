@@ -1,233 +1,310 @@
-//! Compares a valid file with the cluster's offers, and then posts its new offers and edits its changed ones.
+//! Compares a valid file with the cluster's offers, and then puts each offer under its `offer_ref`.
+//!
+//! The keys alone keep repeated and concurrent imports from posting an offer twice. The comparison lets a file that cannot be
+//! imported fail before any write, and finds the offers to adopt and to cancel.
 
-use std::collections::HashSet;
+use std::collections::VecDeque;
+use std::time::SystemTime;
 
-use folkring_book::{MemberId, Offer, OfferId, OfferStatus, Revision, SLOT_COUNT, Slot};
-use folkring_client::Client;
-use futures::future::{LocalBoxFuture, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, TryFutureExt, TryStreamExt};
+use folkring_book::{Offer, OfferId, OfferStatus, UnixMillis};
+use folkring_client::v1::{self, Outcome, PutResult, Reason};
+use folkring_client::{Client, Operation};
+use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
-use serde::Serialize;
 
-use crate::edits::{PendingEdit, write_edits};
-use crate::matching::{Match, can_name_offer, get_key, list_contested_keys, match_offers, resolve_terms};
-use crate::post_sequence::list_posted_ids;
-use crate::posts::{ReferenceGroup, WriteCounts};
+use crate::earlier_imports::find_imported_offer;
+use crate::header::Column;
+use crate::known_offers::{KnownOffer, KnownOffers};
+use crate::matching::{have_equal_terms, match_rows};
+use crate::plan::{ListedOffer, format_entries, insert_entry};
 use crate::reader::Row;
-use crate::request_ids::compute_terms_key;
-use crate::spool::Spool;
-use crate::{Error, ImportPlan, OfferFile, Result};
+use crate::steps::{Action, Step, StepRules};
+use crate::{Error, ImportPlan, ImportReport, OfferFile, Result};
 
 /// Twice the default of `max_pending_write_count`.
-const MAX_PENDING_GROUP_COUNT: usize = 1 << 14;
+const MAX_PENDING_STEP_COUNT: usize = 1 << 14;
 const CHANGES_PER_ERROR: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ImportMode {
+    /// Creates the absent offers. An open offer with other terms is an error.
+    Add,
+    /// Also edits open offers. `quantity` is the lifetime total.
+    Update,
+    /// The file is the catalogue of its members. `quantity` is what remains, omitted offers are cancelled, and closed ones are
+    /// reopened unless their owners cancelled them.
+    Sync,
+}
 
 /// An import that has been checked against the cluster and has not written anything.
 pub struct Import {
     file: OfferFile,
-    known_offers: Spool<Offer>,
-    /// `known_offers` reflects every write up to this revision.
-    comparison_revision: Revision,
-    /// The rows whose `offer_id` the request ids have shown to be this cluster's.
-    local_row_numbers: HashSet<u64>,
+    mode: ImportMode,
+    start_time: UnixMillis,
+    known: KnownOffers,
+    /// By row number: the offers that [`find_imported_offer`] has found.
+    imported_offers: FxHashMap<u64, OfferId>,
     plan: ImportPlan,
-}
-
-#[derive(Debug, Clone, Default, Serialize)]
-pub struct ImportReport {
-    /// The offers of the file that the cluster has acknowledged.
-    pub offer_count: u64,
-    /// Those that no earlier import had posted.
-    pub added_count: u64,
-    /// Those that were open with other terms.
-    pub updated_count: u64,
-    pub ignored_columns: Vec<String>,
-}
-
-/// The writes whose results have not been counted.
-struct WriteQueue<'a> {
-    client: &'a Client,
-    groups: FuturesUnordered<LocalBoxFuture<'a, Result<WriteCounts>>>,
-    comparison_revision: Revision,
-    report: ImportReport,
+    /// Whether some step of `plan` is [uncertain](Step::is_uncertain).
+    is_plan_uncertain: bool,
 }
 
 impl Import {
-    /// Fails if a row differs from its open offer, unless `allows_edits` and an edit can make them equal.
-    pub async fn prepare(mut file: OfferFile, client: &Client, allows_edits: bool) -> Result<Self> {
-        let comparison_revision = Revision(client.get_revision().await?);
-        let mut known_offers = file.keys.download_offers(client).await?;
-        // Nothing has closed in a new cluster, which receives the largest files.
-        if client.get_revision().await? > 0 {
-            let slots = list_unmatched_slots(&mut file, &mut known_offers)?;
-            file.keys.download_closed_offers(client, slots, &mut known_offers).await?;
+    /// Fails if a row cannot be imported in this `mode`.
+    pub async fn prepare(file: OfferFile, client: &Client, mode: ImportMode) -> Result<Self> {
+        if let Some(row_number) = file.first_zero_quantity_row.filter(|_| mode != ImportMode::Sync) {
+            let cause = "0 is valid only with --sync, which then cancels the offer";
+            return Err(Column::Quantity.build_error(row_number, cause));
         }
-        let mut plan = ImportPlan {
-            offer_count: file.offer_count,
-            absent_count: file.offer_count,
-            ..ImportPlan::default()
-        };
-        let mut local_row_numbers = HashSet::new();
-        if !known_offers.is_empty() {
-            plan = ImportPlan::default();
-            for index in 0..file.batch_count() {
-                let (rows, offers) =
-                    (file.read_batch(index)?, known_offers.read_share(index, file.batch_count())?);
-                let mut matches = match_offers(&rows, &offers, &local_row_numbers);
-                let row_numbers = list_local_rows(client, &rows, &matches).await?;
-                if !row_numbers.is_empty() {
-                    local_row_numbers.extend(row_numbers);
-                    matches = match_offers(&rows, &offers, &local_row_numbers);
-                }
-                rows.iter()
-                    .zip(matches)
-                    .try_for_each(|(row, found)| plan.add_match(row, found, &file.header))?;
-            }
+        let known = KnownOffers::download(client, &file).await?;
+        let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let (imported_offers, plan) = Default::default();
+        let mut import =
+            Self { file, mode, start_time, known, imported_offers, plan, is_plan_uncertain: false };
+        if import.known.offers.is_empty() && !import.known.is_incomplete && mode != ImportMode::Sync {
+            (import.plan.offer_count, import.plan.absent_count) =
+                (import.file.offer_count, import.file.offer_count);
+        } else {
+            import.compare_offers(client).await?;
         }
-        plan.ignored_columns = file.header.ignored_columns.clone();
-        if plan.changed_count > 0 && !allows_edits {
+        import.plan.ignored_columns = import.file.header.ignored_columns.clone();
+        let ImportPlan { changed_count, changes, .. } = &import.plan;
+        if *changed_count > 0 && mode == ImportMode::Add {
             return Err(Error::InvalidFile(format!(
-                "{} of its offers are already open with other terms; pass --update to edit them, or use a new offer_ref for \
-                 an additional offer:\n{}",
-                plan.changed_count,
-                plan.format_changes(CHANGES_PER_ERROR)
+                "{changed_count} of its offers are already open with other terms; pass --update to edit them, or use a new \
+                 offer_ref for an additional offer:\n{}",
+                format_entries(changes, *changed_count, CHANGES_PER_ERROR)
             )));
         }
-        Ok(Self { file, known_offers, comparison_revision, local_row_numbers, plan })
+        Ok(import)
     }
 
-    pub fn plan(&self) -> &ImportPlan {
-        &self.plan
+    pub fn offer_count(&self) -> u64 {
+        self.file.offer_count
+    }
+
+    async fn compare_offers(&mut self, client: &Client) -> Result<()> {
+        let (mut plan, mut imported_offers, mut is_uncertain) =
+            (ImportPlan::default(), FxHashMap::default(), false);
+        for (index, steps) in self.list_batches().enumerate() {
+            let mut steps = steps?;
+            let new_steps =
+                steps.iter().filter(|step| step.is_uncertain && matches!(step.action, Action::Create));
+            let reads = stream::iter(new_steps).map(async |Step { row, .. }| {
+                find_unkeyed_import(client, row)
+                    .await
+                    .map(|found| found.map(|offer_id| (row.number, offer_id)))
+            });
+            let found: Vec<_> = reads.buffer_unordered(MAX_PENDING_STEP_COUNT).try_collect().await?;
+            if found.iter().any(Option::is_some) {
+                imported_offers.extend(found.into_iter().flatten());
+                steps = self.list_steps(index, &imported_offers)?;
+            }
+            for step in &steps {
+                plan.add_step(step, self.mode);
+                is_uncertain |= step.is_uncertain;
+            }
+        }
+        (self.plan, self.imported_offers, self.is_plan_uncertain) = (plan, imported_offers, is_uncertain);
+        Ok(())
+    }
+
+    fn list_batches(&self) -> impl Iterator<Item = Result<Vec<Step>>> {
+        self.file.map_batches(|index| self.list_steps(index, &self.imported_offers))
+    }
+
+    /// In the order of the rows. The cancels of omitted offers come first.
+    fn list_steps(&self, index: usize, imported_offers: &FxHashMap<u64, OfferId>) -> Result<Vec<Step>> {
+        let mut rows = self.file.read_batch(index)?;
+        let mut offers = self.known.offers.read_share(index, self.file.batch_count())?;
+        offers.sort_unstable_by_key(|offer| {
+            (offer.terms.member_id, offer.offer_id.post_revision(), offer.is_open())
+        });
+        offers.dedup_by_key(|offer| offer.offer_id);
+        let offers = offers.chunk_by(|left, right| left.terms.member_id == right.terms.member_id);
+        let offers = FxHashMap::from_iter(offers.map(|offers| (offers[0].terms.member_id, offers)));
+        for row in &mut rows {
+            row.offer_id = imported_offers.get(&row.number).map_or(row.offer_id, |offer_id| offer_id.0);
+        }
+        rows.sort_unstable_by_key(|row| (row.terms.member_id, row.number));
+
+        let rules = StepRules { mode: self.mode, header: &self.file.header, start_time: self.start_time };
+        let (mut actions, mut cancels) = (Vec::with_capacity(rows.len()), Vec::new());
+        for rows in rows.chunk_by(|left, right| left.terms.member_id == right.terms.member_id) {
+            let offers = offers.get(&rows[0].terms.member_id).copied().unwrap_or_default();
+            let found = match_rows(rows, offers, !self.file.format.has_exact_references)?;
+            let may_be_edited = |offer: &&KnownOffer| !offer.has_key && offer.has_changed;
+            let is_uncertain = self.known.is_incomplete || found.omitted_offers.iter().any(may_be_edited);
+            for (row, &row_match) in rows.iter().zip(&found.matches) {
+                actions.push(match rules.select_action(row, row_match)? {
+                    Action::Create if imported_offers.contains_key(&row.number) => {
+                        (Action::LeaveClosed(None), false)
+                    }
+                    Action::Create => (Action::Create, is_uncertain),
+                    action @ Action::Reopen(_) => (action, true),
+                    action => (action, false),
+                });
+            }
+            let is_cancelled =
+                |offer: &&KnownOffer| self.mode == ImportMode::Sync && offer.has_key && offer.is_open();
+            cancels
+                .extend(found.omitted_offers.into_iter().filter(is_cancelled).map(Step::for_omitted_offer));
+        }
+        let steps = rows.into_iter().zip(actions).map(|(row, (action, is_uncertain))| Step {
+            row,
+            action,
+            is_uncertain,
+        });
+        let mut steps = Vec::from_iter(cancels.into_iter().chain(steps));
+        steps.sort_by_cached_key(|step| step.row.number);
+        Ok(steps)
+    }
+
+    /// Writes nothing. Dry runs of the puts decide the uncertain steps.
+    pub async fn into_plan(self, client: &Client) -> Result<ImportPlan> {
+        if !self.is_plan_uncertain {
+            return Ok(self.plan);
+        }
+        let test_step = async |mut step: Step| {
+            if step.is_uncertain
+                && let Some(Operation::Put(put)) = step.build_write(self.mode)
+            {
+                let result = client.write(Operation::Put(v1::PutOfferRequest { dry_run: true, ..put })).await;
+                if check_result(&step.row, &result).map(|()| result.put_result())? == PutResult::Closed {
+                    step.action =
+                        Action::LeaveClosed(result.offer.map(|offer| Box::new(summarize_offer(&offer))));
+                }
+            }
+            Ok::<_, Error>(step)
+        };
+        let mut plan =
+            ImportPlan { ignored_columns: self.plan.ignored_columns.clone(), ..ImportPlan::default() };
+        for batch in self.list_batches() {
+            let mut steps = stream::iter(batch?).map(test_step).buffer_unordered(MAX_PENDING_STEP_COUNT);
+            while let Some(step) = steps.try_next().await? {
+                plan.add_step(&step, self.mode);
+            }
+        }
+        Ok(plan)
     }
 
     /// Passes the number of offers acknowledged so far to `report_progress`.
     pub async fn write_offers(
-        mut self,
+        self,
         client: &Client,
         mut report_progress: impl FnMut(u64),
     ) -> Result<ImportReport> {
-        let report = ImportReport {
-            offer_count: self.plan.unchanged_count + self.plan.closed_count,
-            ignored_columns: self.plan.ignored_columns,
-            ..ImportReport::default()
-        };
-        let mut queue = WriteQueue {
-            client,
-            groups: FuturesUnordered::new(),
-            comparison_revision: self.comparison_revision,
-            report,
-        };
-        let batch_count = self.file.batch_count();
-        for index in 0..batch_count {
-            if queue.report.offer_count == self.plan.offer_count {
-                break;
+        let mut report =
+            ImportReport { ignored_columns: self.plan.ignored_columns.clone(), ..ImportReport::default() };
+        let mut pending_steps = VecDeque::new();
+        for batch in self.list_batches() {
+            let steps = batch?;
+            write_preceding_operations(client, &steps).await?;
+            for step in steps {
+                match step.build_write(self.mode) {
+                    Some(operation) => pending_steps.push_back((step, client.submit(operation).await)),
+                    None => report.add_unwritten_step(&step),
+                }
+                if pending_steps.len() > MAX_PENDING_STEP_COUNT
+                    && let Some((step, result)) = pending_steps.pop_front()
+                {
+                    report.add_result(client, &step, result.await).await?;
+                }
             }
-            let (rows, offers) =
-                (self.file.read_batch(index)?, self.known_offers.read_share(index, batch_count)?);
-            let matches = match_offers(&rows, &offers, &self.local_row_numbers);
-            queue.write_batch(rows, &offers, matches).await?;
-            report_progress(queue.report.offer_count);
+            report_progress(report.offer_count);
         }
-        queue.collect_results(0).await?;
-        Ok(queue.report)
+        for (step, result) in pending_steps {
+            report.add_result(client, &step, result.await).await?;
+        }
+        Ok(report)
     }
 }
 
-/// The numbers of the rows that name an imported offer, among those of references for which terms have overridden an `offer_id`.
-async fn list_local_rows(client: &Client, rows: &[Row], matches: &[Match<'_>]) -> Result<Vec<u64>> {
-    let keys = list_contested_keys(rows, matches);
-    let reads = keys.iter().map(|&(member_id, reference)| list_posted_ids(client, member_id, reference));
-    let mut posts = HashSet::new();
-    for (&key, offer_ids) in keys.iter().zip(try_join_all(reads).await?) {
-        posts.extend(offer_ids.into_iter().map(|offer_id| (key, offer_id)));
-    }
-    let local_rows = rows.iter().filter(|row| posts.contains(&(get_key(row), OfferId(row.offer_id))));
-    Ok(local_rows.map(|row| row.number).collect())
+/// Like [`find_imported_offer`], unless the row's key exists and so decides.
+async fn find_unkeyed_import(client: &Client, Row { terms, .. }: &Row) -> Result<Option<OfferId>> {
+    let Some(offer_id) = find_imported_offer(client, terms).await? else { return Ok(None) };
+    Ok(client
+        .get_offer_by_key(terms.member_id.0, &terms.client_reference)
+        .await?
+        .is_none()
+        .then_some(offer_id))
 }
 
-/// One member of each slot with a row that equals no open offer, or whose `offer_id` may name a closed one.
-fn list_unmatched_slots(
-    file: &mut OfferFile,
-    open_offers: &mut Spool<Offer>,
-) -> Result<FxHashMap<Slot, MemberId>> {
-    let mut slots = FxHashMap::default();
-    for index in 0..file.batch_count() {
-        if slots.len() == SLOT_COUNT {
-            break;
-        }
-        let (rows, offers) = (file.read_batch(index)?, open_offers.read_share(index, file.batch_count())?);
-        for (row, row_match) in rows.iter().zip(match_offers(&rows, &offers, &HashSet::new())) {
-            if !matches!(row_match, Match::Equal(offer) if offer.offer_id.0 == row.offer_id || !can_name_offer(row))
-            {
-                slots.insert(row.terms.member_id.slot(), row.terms.member_id);
+async fn write_preceding_operations(client: &Client, steps: &[Step]) -> Result<()> {
+    let sequences = steps.iter().map(|step| (step, step.list_preceding_writes()));
+    let writes =
+        stream::iter(sequences.filter(|(_, writes)| !writes.is_empty())).map(async |(step, writes)| {
+            for operation in writes {
+                check_result(&step.row, &client.write(operation).await)?;
             }
-        }
-    }
-    Ok(slots)
+            Ok(())
+        });
+    writes.buffer_unordered(MAX_PENDING_STEP_COUNT).try_collect().await
 }
 
-impl WriteQueue<'_> {
-    async fn write_batch(&mut self, rows: Vec<Row>, offers: &[Offer], matches: Vec<Match<'_>>) -> Result<()> {
-        let (mut group_indexes, mut groups) = (FxHashMap::default(), Vec::<ReferenceGroup>::new());
-        let (mut paired_rows, mut edits) = (Vec::new(), FxHashMap::<_, Vec<_>>::default());
-        for (row, row_match) in rows.into_iter().zip(matches) {
-            match row_match {
-                Match::Equal(offer) | Match::Closed(offer) => paired_rows.push((row, offer)),
-                Match::Absent => {
-                    let key = (row.terms.member_id, row.terms.client_reference.clone());
-                    let index = *group_indexes.entry(key).or_insert(groups.len());
-                    groups.resize_with(group_indexes.len(), ReferenceGroup::default);
-                    groups[index].add_absent_row(row);
-                }
-                Match::Different(offer) => {
-                    let terms = resolve_terms(&row, offer);
-                    let key = compute_terms_key(&terms);
-                    edits.entry(key).or_default().push(PendingEdit::new(row.number, offer, terms));
-                    paired_rows.push((row, offer));
-                }
-                Match::Ambiguous(_) | Match::Respelled(_) | Match::PossibleRemainder(_) => {
-                    unreachable!("the plan has rejected row {}", row.number)
-                }
-            }
+/// Has only the id and the status, which are all that the cluster keeps of an offer beyond `fill_retention_ms`.
+fn summarize_offer(offer: &v1::Offer) -> KnownOffer {
+    let status = match offer.status() {
+        v1::OfferStatus::Filled => OfferStatus::Filled,
+        v1::OfferStatus::Cancelled => OfferStatus::Cancelled,
+        v1::OfferStatus::Expired => OfferStatus::Expired,
+        _ => OfferStatus::Open,
+    };
+    KnownOffer { offer_id: OfferId(offer.offer_id), status, ..KnownOffer::default() }
+}
+
+fn check_result(row: &Row, result: &v1::WriteResult) -> Result<()> {
+    match (result.outcome(), result.reason()) {
+        (Outcome::Committed | Outcome::Valid, _) => Ok(()),
+        (_, Reason::KeyConflict) => Err(Error::ConcurrentWrite {
+            row_number: row.number,
+            offer_id: OfferId(result.conflicting_offer_id.unwrap_or_default()),
+        }),
+        (_, reason) => {
+            let message = format!("{}: {}", ListedOffer::new(row, None), result.message);
+            Err(folkring_client::Error::new(reason, message).into())
         }
-        let find_group =
-            |offer: &Offer| group_indexes.get(&(offer.member_id, offer.client_reference.clone())).copied();
-        for (row, offer) in paired_rows {
-            if let Some(index) = find_group(offer) {
-                groups[index].add_paired_row(row, offer);
-            }
-        }
-        for offer in offers.iter().filter(|offer| offer.status != OfferStatus::Open) {
-            if let Some(index) = find_group(offer) {
-                groups[index].add_closed_offer(offer);
-            }
-        }
-        for group in groups {
-            self.groups.push(group.post_rows(self.client, self.comparison_revision).boxed_local());
-            self.collect_results(MAX_PENDING_GROUP_COUNT).await?;
-        }
-        if !edits.is_empty() {
-            // If the posts find a concurrent import with other terms, this batch edits nothing.
-            self.collect_results(0).await?;
-        }
-        for (key, edits) in edits {
-            let offer_count = edits.len() as u64;
-            let counts = WriteCounts { offer_count, added_count: 0, updated_count: offer_count };
-            self.groups
-                .push(write_edits(self.client, key, edits).map_ok(|()| counts).err_into().boxed_local());
-            self.collect_results(MAX_PENDING_GROUP_COUNT).await?;
-        }
-        Ok(())
+    }
+}
+
+/// A put also compares the order of the alternatives, which a concurrent import may have had otherwise.
+async fn has_equal_offer(client: &Client, Row { terms, .. }: &Row) -> Result<bool> {
+    let found = client.get_offer_by_key(terms.member_id.0, &terms.client_reference).await?;
+    let offer = found.and_then(|found| Offer::try_from(found.offer?).ok());
+    Ok(offer.is_some_and(|offer| have_equal_terms(&KnownOffer::from(offer).terms, terms)))
+}
+
+impl ImportReport {
+    fn add_closed_offer(&mut self, row: &Row, offer: Option<&KnownOffer>) {
+        self.closed_count += 1;
+        insert_entry(&mut self.closed_offers, row, || ListedOffer::from_known_offer(row, offer));
     }
 
-    async fn collect_results(&mut self, max_pending_count: usize) -> Result<()> {
-        while self.groups.len() > max_pending_count
-            && let Some(counts) = self.groups.try_next().await?
-        {
-            self.report.offer_count += counts.offer_count;
-            self.report.added_count += counts.added_count;
-            self.report.updated_count += counts.updated_count;
+    fn add_unwritten_step(&mut self, Step { row, action, .. }: &Step) {
+        self.offer_count += 1;
+        if let Action::LeaveClosed(offer) = action {
+            self.add_closed_offer(row, offer.as_deref());
+        }
+    }
+
+    async fn add_result(&mut self, client: &Client, step: &Step, result: v1::WriteResult) -> Result<()> {
+        let Step { row, action, .. } = step;
+        if result.reason() != Reason::KeyConflict || !Box::pin(has_equal_offer(client, row)).await? {
+            check_result(row, &result)?;
+        }
+        self.offer_count += u64::from(row.number > 0);
+        let get_offer = || result.offer.as_deref().map(summarize_offer);
+        match (action, result.put_result()) {
+            (Action::Cancel(_), _) => {
+                self.cancelled_count += 1;
+                insert_entry(&mut self.cancelled_offers, row, || {
+                    ListedOffer::from_known_offer(row, get_offer().as_ref())
+                });
+            }
+            (_, PutResult::Closed) => self.add_closed_offer(row, get_offer().as_ref()),
+            (Action::Adopt(_), _) | (_, PutResult::Unchanged | PutResult::Unspecified) => {}
+            (Action::Replace(_), _) | (_, PutResult::Updated) => self.updated_count += 1,
+            (_, PutResult::Created) => self.added_count += 1,
         }
         Ok(())
     }

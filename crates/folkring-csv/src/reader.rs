@@ -9,7 +9,7 @@ use folkring_book::limits::{MAX_CLIENT_REFERENCE_BYTES, MAX_QUANTITY};
 use folkring_book::{Good, MemberId, OfferTerms, Want};
 use serde::{Deserialize, Serialize};
 
-use crate::cell::{is_rounded_number, parse_integer, unescape_text};
+use crate::cell::{is_error_value, is_rounded_number, parse_integer, unescape_text};
 use crate::header::{Column, HEADER_SEARCH_BYTES, Header, REQUIRED_COLUMN_COUNT, configure_reader};
 use crate::time::{AMBIGUOUS_DATE, parse_ordered_time};
 use crate::{Error, FileFormat, Result};
@@ -26,6 +26,7 @@ pub(crate) struct Row {
     pub offer_id: u64,
     /// The fills that an export has subtracted from `terms.quantity`.
     pub filled_quantity: u64,
+    /// `client_reference` is the `offer_ref`. Only a sync accepts a `quantity` of 0.
     pub terms: OfferTerms,
 }
 
@@ -138,6 +139,11 @@ impl RowParser<'_> {
                          before a reference that is spelled like this";
             return Err(self.reject_value(Column::OfferRef, cell, cause));
         }
+        if is_error_value(cell.trim()) {
+            let cause = "is a spreadsheet's error value, which has replaced the reference; format the column as text, or \
+                         put an apostrophe before a reference that is spelled like this";
+            return Err(self.reject_value(Column::OfferRef, cell, cause));
+        }
         let reference = unescape_text(cell);
         if reference.len() > MAX_CLIENT_REFERENCE_BYTES {
             return Err(self.reject_value(
@@ -151,7 +157,7 @@ impl RowParser<'_> {
             client_reference: reference.into(),
             member_id: MemberId(self.parse_number(Column::MemberId, 0..=u64::MAX)?),
             give_good: self.parse_good(Column::GiveGood)?,
-            quantity: self.parse_number(Column::Quantity, 1..=MAX_QUANTITY)?,
+            quantity: self.parse_number(Column::Quantity, 0..=MAX_QUANTITY)?,
             wants: [Want {
                 good: self.parse_good(Column::WantGood)?,
                 limit_give: self.parse_number(Column::LimitGive, 1..=MAX_QUANTITY)?,

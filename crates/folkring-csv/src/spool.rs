@@ -1,17 +1,21 @@
-//! Groups more records than fit in memory by a text key.
+//! Groups more records than fit in memory by a key.
 //!
 //! The rows of one offer may be anywhere in a file. Records are therefore hashed by key into partitions,
-//! whose full buffers go to one unnamed temporary file. Reading holds one partition, 1/512 of the input.
+//! whose full buffers go to one unnamed temporary file. A partition has 1/512 of the keys.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::hash::BuildHasher;
+use std::io::{self, Seek, SeekFrom, Write};
 use std::marker::PhantomData;
+use std::os::unix::fs::FileExt;
 
+use rayon::prelude::*;
+use rustc_hash::FxBuildHasher;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
 
 const PARTITION_COUNT: usize = 512;
+const CONCURRENT_PARTITION_COUNT: usize = 8;
 const BUFFER_BYTES: usize = 16 << 10;
 
 #[derive(Default, Clone)]
@@ -32,8 +36,10 @@ impl<T: Serialize + DeserializeOwned> Spool<T> {
         Self { partitions: vec![Partition::default(); PARTITION_COUNT], file: None, record_type: PhantomData }
     }
 
-    pub fn push(&mut self, key: &str, record: &T) -> io::Result<()> {
-        let partition = &mut self.partitions[xxh3_64(key.as_bytes()) as usize % PARTITION_COUNT];
+    pub fn push(&mut self, key: impl std::hash::Hash, record: &T) -> io::Result<()> {
+        // A partition's keys go into maps with the first hasher, so its bits must not select the partition.
+        let hash = xxhash_rust::xxh3::xxh3_64(&FxBuildHasher.hash_one(key).to_le_bytes());
+        let partition = &mut self.partitions[hash as usize % PARTITION_COUNT];
         postcard::to_io(record, &mut partition.buffer).map_err(io::Error::other)?;
         if partition.buffer.len() >= BUFFER_BYTES {
             let file = match &mut self.file {
@@ -53,7 +59,7 @@ impl<T: Serialize + DeserializeOwned> Spool<T> {
     }
 
     /// Returns every record of the partition's keys; those of one key are in insertion order.
-    pub fn read_partition(&mut self, index: usize) -> io::Result<Vec<T>> {
+    pub fn read_partition(&self, index: usize) -> io::Result<Vec<T>> {
         self.read_share(index, self.partition_count())
     }
 
@@ -62,13 +68,14 @@ impl<T: Serialize + DeserializeOwned> Spool<T> {
     }
 
     /// Returns the records of the keys that a spool with `partition_count` partitions has in partition `index`.
-    pub fn read_share(&mut self, index: usize, partition_count: usize) -> io::Result<Vec<T>> {
+    pub fn read_share(&self, index: usize, partition_count: usize) -> io::Result<Vec<T>> {
         let (mut bytes, length) = (Vec::new(), PARTITION_COUNT / partition_count);
         for partition in &self.partitions[index * length..][..length] {
-            if let Some(file) = &mut self.file {
+            if let Some(file) = &self.file {
                 for &(offset, byte_count) in &partition.extents {
-                    file.seek(SeekFrom::Start(offset))?;
-                    file.take(byte_count).read_to_end(&mut bytes)?;
+                    let start = bytes.len();
+                    bytes.resize(start + byte_count as usize, 0);
+                    file.read_exact_at(&mut bytes[start..], offset)?;
                 }
             }
             bytes.extend_from_slice(&partition.buffer);
@@ -82,4 +89,15 @@ impl<T: Serialize + DeserializeOwned> Spool<T> {
         }
         Ok(records)
     }
+}
+
+/// Yields `process(index)` for each index below `count`, in order. Processes several at a time on other threads.
+pub(crate) fn map_partitions<R: Send>(
+    count: usize,
+    process: impl Fn(usize) -> R + Sync,
+) -> impl Iterator<Item = R> {
+    (0..count).step_by(CONCURRENT_PARTITION_COUNT).flat_map(move |first_index| {
+        let indexes = first_index..count.min(first_index + CONCURRENT_PARTITION_COUNT);
+        indexes.into_par_iter().map(&process).collect::<Vec<_>>()
+    })
 }

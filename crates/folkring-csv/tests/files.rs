@@ -11,7 +11,7 @@ fn read_offers(bytes: impl AsRef<[u8]>) -> Result<Vec<OfferTerms>, String> {
 }
 
 fn read_formatted_offers(bytes: impl AsRef<[u8]>, format: FileFormat) -> Result<Vec<OfferTerms>, String> {
-    let mut file = OfferFile::read(bytes.as_ref(), format).map_err(|error| error.to_string())?;
+    let file = OfferFile::read(bytes.as_ref(), format).map_err(|error| error.to_string())?;
     Ok(file.read_batches().flat_map(Result::unwrap).collect())
 }
 
@@ -99,13 +99,20 @@ fn stated_format_gives_an_ambiguous_file_the_clean_result() {
 #[test]
 fn errors_name_the_row_the_column_and_the_cause() {
     for (row, expected) in [
-        ("c,1,2,0,4,5,6", "row 6, column quantity: \"0\" is outside the range 1 to"),
+        ("c,1,2,3,4,0,6", "row 6, column limit_give: \"0\" is outside the range 1 to"),
         ("c,1,4294967296,3,4,5,6", "row 6, column give_good"),
         ("c,1,2,1.000,4,5,6", "row 6, column quantity: \"1.000\" is ambiguous"),
         ("c,1,2,3,4,5", "row 6, column limit_receive: the value is missing"),
         ("c,1,2,3,000,4,5,6", "row 6: 8 cells"),
         ("b,8,8,9,1,1,1", "row 6, column member_id: 8 conflicts with 7 in row 3"),
-        ("B.,7,8,9,1,1,1", "row 6, column offer_ref: \"B.\" differs from \"b\" in row 3 only in letter case"),
+        (
+            "B.,7,8,9,1,1,1",
+            "row 6, column offer_ref: \"B.\" differs from \"b\" in row 3 only in its spelling",
+        ),
+        ("b,7,8,5,1,1,1", "row 6, column quantity: 5 conflicts with 9 in row 3"),
+        ("4,7,8,9,1,1,1\n4.0,7,8,9,2,1,1", "row 7, column offer_ref: \"4.0\" differs from \"4\" in row 6"),
+        ("#NAME?,1,2,3,4,5,6", "row 6, column offer_ref: \"#NAME?\" is a spreadsheet's error value"),
+        ("1E+15,1,2,3,4,5,6", "row 6, column offer_ref: \"1E+15\" may have lost digits"),
         ("e\u{301},1,2,3000,1,1,1", "row 6, column offer_ref: \"e\\u{301}\" differs from \"é\" in row 2"),
         ("4.00638E+12,1,2,3,4,5,6", "row 6, column offer_ref: \"4.00638E+12\" may have lost digits"),
         ("\"c,1,2,3,4,5,6\nd,1,2,3,4,5,6", "row 6: a quotation mark is never closed"),
@@ -123,6 +130,10 @@ fn errors_name_the_row_the_column_and_the_cause() {
         (format!("{HEADER},quantity").into(), "twice"),
         (format!("{HEADER}\n{}", "a,1,1,1,1,1,1\n".repeat(1025)).into(), "row 1026"),
         (format!("{HEADER},offer_id\na,1,1,1,2,1,1,7\na,1,1,1,3,1,1\n").into(), "row 3, column offer_id"),
+        (
+            format!("{HEADER},offer_id\na,1,1,1,2,1,1,7\na,1,1,1,2,1,1,8\n").into(),
+            "row 3, column offer_id: 8 conflicts with 7 in row 2, which also has offer_ref \"a\"",
+        ),
         (format!("Title\n\na,1,1,1.5,2,1,1\n{HEADER}\n{ROWS}").into(), "row 3: an offer precedes the header"),
         (format!("{HEADER},note\na,1,1,1,500,2,3,4,\n").into(), "row 2: 9 cells"),
         (
@@ -156,23 +167,23 @@ fn groups_distant_rows_of_a_file_that_exceeds_the_buffers() {
 
 #[test]
 fn export_contains_no_formula_and_round_trips() {
-    assert_export_round_trips(&[
-        "=1+1",
-        "'=1+1",
-        "-5",
-        "@a",
-        "a;=b",
-        " padded ",
-        "\"quoted\",\r\n",
-        "007",
-        "1.2E+11",
-        "same",
-        "same",
-    ]);
-    assert_export_round_trips(&["similar", "Similar"]);
+    assert_export_round_trips(
+        &["=1+1", "'=1+1", "-5", "@a", "a;=b", " padded ", "\"quoted\",\r\n", "007", "1.2E+11", "#N/A"],
+        &[],
+    );
+    let (long, shortened) = ("é".repeat(32), "é".repeat(27));
+    let renamed = [
+        "same (offer 1)".into(),
+        "same (offer 2)".into(),
+        format!("{shortened} (offer 3)"),
+        format!("{shortened} (offer 4)"),
+    ];
+    assert_export_round_trips(&["same", "same", &long, &long], &renamed);
+    assert_export_round_trips(&["similar", "Similar", "4", "4.0"], &[]);
 }
 
-fn assert_export_round_trips(references: &[&str]) {
+/// `renamed` replaces the first references in the file.
+fn assert_export_round_trips(references: &[&str], renamed: &[String]) {
     let (mut export, mut expected) = (OfferExport::default(), Vec::new());
     for (index, &reference) in (1..).zip(references) {
         let terms = OfferTerms {
@@ -201,6 +212,7 @@ fn assert_export_round_trips(references: &[&str]) {
         };
         export.add_offer(offer).unwrap();
     }
+    expected.iter_mut().zip(renamed).for_each(|(terms, reference)| terms.client_reference = reference.into());
     let mut bytes = Vec::new();
     export.write_csv(&mut bytes).unwrap();
     for record in csv::Reader::from_reader(&bytes[..]).records() {

@@ -35,11 +35,11 @@ fn usage_errors_print_one_json_object() {
 }
 
 #[test]
-fn imports_offers_that_differ_only_in_offer_id_once_each() {
+fn imports_offers_of_two_members_with_one_reference_once_each() {
     let (cluster, directory) = (start_cluster(), tempfile::tempdir().unwrap());
     let path = directory.path().join("offers.csv");
     let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id";
-    std::fs::write(&path, format!("{header}\na,1,2,3,4,5,6,70\na,1,2,3,4,5,6,71\n")).unwrap();
+    std::fs::write(&path, format!("{header}\na,1,2,3,4,5,6,70\na,2,2,3,4,5,6,71\n")).unwrap();
     let run_with_file =
         |command| run_command(cluster.directory(), &format!("{command} {}", path.display())).unwrap();
     assert_eq!(run_with_file("import")["added_count"], 2);

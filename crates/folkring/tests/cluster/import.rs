@@ -1,29 +1,64 @@
 //! Imports of files whose rows correct open offers.
 
-mod equal_offers;
-mod random_histories;
-
-use std::sync::atomic::Ordering::Relaxed;
+mod concurrency;
+mod releases;
+mod spreadsheets;
+mod sync;
 
 use folkring_book::MemberId;
-use folkring_client::{Client, ClientOptions};
-use folkring_csv::{Import, OfferFile};
 use folkring_deployment::local::LocalCluster;
 use folkring_host::token::Role;
 use serde_json::{Value, json};
 
-use crate::api::{Api, Reply, parse_u64};
-use crate::support::{run_command, start_cluster};
+use crate::api::{Api, parse_u64, wait_until};
+use crate::support::{run_command, start_cluster, start_custom_cluster};
+
+const HEADER: &str = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive";
+
+fn import_text(cluster: &LocalCluster, text: &str, options: &str) -> Result<Value, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    run_command(cluster.directory(), format!("import {} {options}", file.path().display()).trim_end())
+}
 
 fn import_rows(cluster: &LocalCluster, rows: &str, options: &str) -> Result<Value, String> {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,expires_at";
-    std::fs::write(&file, format!("{header}\n{rows}")).unwrap();
-    run_command(cluster.directory(), format!("import {} {options}", file.path().display()).trim_end())
+    import_text(cluster, &format!("{HEADER},expires_at\n{rows}"), options)
+}
+
+/// Returns the file's text without quotation marks.
+fn export_text(cluster: &LocalCluster, options: &str) -> String {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("export.csv");
+    run_command(cluster.directory(), format!("export {} {options}", path.display()).trim_end()).unwrap();
+    std::fs::read_to_string(&path).unwrap().replace('"', "")
+}
+
+fn get_keyed_offer(api: &Api, offer_key: &str) -> Value {
+    api.get(&format!("/v1/members/1/offers/{offer_key}")).expect_success()["offer"].clone()
+}
+
+fn fill_offer(api: &Api, offer: &Value, quantity: u64) {
+    api.change_offer(offer, "fill", json!({ "quantity": quantity })).expect_success();
+}
+
+fn cancel_offer(api: &Api, offer: &Value) {
+    api.change_offer(offer, "cancel", json!({})).expect_success();
+}
+
+/// Returns once `fill_retention_ms` has removed the closed `offer`.
+fn wait_for_removal(api: &Api, offer: &Value) {
+    let path = format!("/v1/offers?offer_ids={}", parse_u64(&offer["offer_id"]));
+    wait_until(|| api.get(&path).expect_success()["offers"] == json!([]));
+    // Every replica that answers from now on has applied the horizon.
+    api.post_offer(json!({ "member_id": 999 }));
 }
 
 fn list_open_offers(api: &Api) -> Vec<Value> {
     api.get("/v1/members/1/offers").expect_success()["offers"].as_array().unwrap().clone()
+}
+
+fn post_box(api: &Api, quantity: u64) -> Value {
+    api.post_offer(json!({ "member_id": 1, "client_reference": "box", "quantity": quantity }))
 }
 
 #[test]
@@ -54,7 +89,6 @@ fn corrected_row_is_refused_or_edits_its_open_offer() {
     assert!(message.contains("\"A\" differs from \"a\" of open offer"), "{message}");
     assert_eq!(api.get_revision(), revision);
 
-    // After the first edit, each finds that an earlier post or edit has taken its request id.
     std::fs::write(&token_file, cluster.create_token(Role::Trader, "member", Some(1)).unwrap()).unwrap();
     let options = format!("--update --token-file {}", token_file.path().display());
     for (row, quantity) in [(corrected, 80), (original, 100)].repeat(2) {
@@ -131,23 +165,6 @@ fn closed_offer_is_not_posted_again_whoever_posted_it() {
     }
 }
 
-/// Imports rows of member 1 with the reference `box`. Each is an `offer_id` and a `quantity`.
-fn import_boxes(cluster: &LocalCluster, rows: &[(u64, u64)], options: &str) -> Result<Value, String> {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id";
-    let format_row = |(offer_id, quantity): &(u64, u64)| format!("box,1,1,{quantity},2,1,1,{offer_id}\n");
-    std::fs::write(&file, format!("{header}\n{}", String::from_iter(rows.iter().map(format_row)))).unwrap();
-    run_command(cluster.directory(), format!("import {} {options}", file.path().display()).trim_end())
-}
-
-fn post_box(api: &Api, quantity: u64) -> Value {
-    api.post_offer(json!({ "member_id": 1, "client_reference": "box", "quantity": quantity }))
-}
-
-fn list_open_quantities(api: &Api) -> Vec<u64> {
-    list_open_offers(api).iter().map(|offer| parse_u64(&offer["quantity"])).collect()
-}
-
 #[test]
 fn export_of_cancelled_offers_with_one_reference_and_equal_remainders_posts_nothing() {
     let (cluster, directory) = (start_cluster(), tempfile::tempdir().unwrap());
@@ -164,119 +181,22 @@ fn export_of_cancelled_offers_with_one_reference_and_equal_remainders_posts_noth
 }
 
 #[test]
-fn identical_rows_get_one_offer_each_whoever_posted_the_earlier_ones() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    let mut rows = vec![(parse_u64(&post_box(&api, 100)["offer_id"]), 100)];
-    for offer_id in 1..4 {
-        rows.insert(rows.len() / 2, (offer_id, 100));
-        for expected_count in [1, 0] {
-            assert_eq!(import_boxes(&cluster, &rows, "").unwrap()["added_count"], expected_count);
-            assert_eq!(list_open_quantities(&api), vec![100; rows.len()]);
-        }
-    }
-    // The edit takes the first request id of the terms with quantity 7.
-    import_boxes(&cluster, &[(parse_u64(&list_open_offers(&api)[0]["offer_id"]), 7)], "--update").unwrap();
-    let rows = [(1, 7), (2, 7), (3, 100), (4, 100), (5, 100)];
-    assert_eq!(import_boxes(&cluster, &rows, "").unwrap()["added_count"], 1);
-    assert_eq!(list_open_quantities(&api), [7, 100, 100, 100, 7]);
-}
-
-#[test]
-fn row_edits_no_other_offer_than_the_one_that_its_offer_id_names() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    let offers = [100, 5, 6].map(|quantity| post_box(&api, quantity));
-    let [cancelled_id, first_id, _] = offers.each_ref().map(|offer| parse_u64(&offer["offer_id"]));
-    api.change_offer(&offers[0], "cancel", json!({})).expect_success();
-    // The corrected terms equal those of an offer that the file omits.
-    import_boxes(&cluster, &[(first_id, 6)], "--update").unwrap();
-    assert_eq!(list_open_quantities(&api), [6, 6]);
-    api.change_offer(&offers[2], "cancel", json!({})).expect_success();
-
-    import_boxes(&cluster, &[(cancelled_id, 100)], "--update").unwrap();
-    assert!(import_boxes(&cluster, &[(1, 100)], "--update").unwrap_err().contains("ambiguous"));
-    assert_eq!(list_open_quantities(&api), [6]);
-    import_boxes(&cluster, &[(cancelled_id, 120)], "--update").unwrap();
-    assert!(import_boxes(&cluster, &[(cancelled_id, 130)], "--update").unwrap_err().contains("ambiguous"));
-    assert_eq!(list_open_quantities(&api), [6, 120]);
-}
-
-/// Exports the open offers, and returns the file's text without quotation marks.
-fn export_text(cluster: &LocalCluster) -> String {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("offers.csv");
-    run_command(cluster.directory(), &format!("export {}", path.display())).unwrap();
-    std::fs::read_to_string(&path).unwrap().replace('"', "")
-}
-
-fn update_from_text(cluster: &LocalCluster, text: &str) -> Result<Value, String> {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, text).unwrap();
-    run_command(cluster.directory(), &format!("import {} --update", file.path().display()))
-}
-
-#[test]
-fn reference_that_a_spreadsheet_has_changed_is_an_error_for_an_open_and_a_closed_offer() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    for (reference, saved_reference, needs_offer_id) in
-        [("00417", "417", false), ("4006381333931", "4.00638E+12", false), ("box", "Box", true)]
-    {
-        let offer = api.post_offer(json!({ "member_id": 1, "client_reference": reference }));
-        if needs_offer_id {
-            api.post_offer(json!({ "member_id": 2, "client_reference": reference }));
-        }
-        let text =
-            export_text(&cluster).replace(&format!("{reference},1,"), &format!("{saved_reference},1,"));
-        for _ in 0..2 {
-            assert!(update_from_text(&cluster, &text).unwrap_err().contains("column offer_ref"), "{text}");
-            api.change_offer(&offer, "cancel", json!({})).expect_success();
-        }
-    }
-}
-
-#[test]
-fn corrected_remainder_is_not_posted_after_its_offer_has_closed_with_other_terms() {
+fn exported_row_is_not_posted_after_its_offer_has_closed_with_other_terms() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
     let offer = post_box(&api, 100);
-    api.change_offer(&offer, "fill", json!({ "quantity": 30 })).expect_success();
-    let text = export_text(&cluster).replace(",2,1,1", ",2,1,3");
-    assert_eq!(update_from_text(&cluster, &text).unwrap()["updated_count"], 1);
-    api.change_offer(&offer, "edit", json!({ "lot_size": 2 })).expect_success();
-    api.change_offer(&offer, "cancel", json!({})).expect_success();
-    assert_eq!(update_from_text(&cluster, &text).unwrap()["added_count"], 0);
-}
-
-#[test]
-fn correction_of_a_remainder_uses_the_request_id_of_the_total() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    let offer = post_box(&api, 100);
-    let total_text = export_text(&cluster).replace(",2,1,1", ",2,1,3");
-    api.change_offer(&offer, "fill", json!({ "quantity": 30 })).expect_success();
-    let remainder_text = export_text(&cluster).replace(",2,1,1", ",2,1,3");
-    assert_eq!(update_from_text(&cluster, &remainder_text).unwrap()["updated_count"], 1);
-    api.change_offer(&offer, "edit", json!({ "lot_size": 2 })).expect_success();
-    api.change_offer(&offer, "cancel", json!({})).expect_success();
-    assert_eq!(update_from_text(&cluster, &total_text).unwrap()["added_count"], 0);
-}
-
-#[test]
-fn exported_remainder_is_not_posted_after_its_offer_has_closed_with_another_total() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    let offer = post_box(&api, 100);
-    api.change_offer(&offer, "fill", json!({ "quantity": 30 })).expect_success();
-    let text_without_ids = export_text(&cluster);
+    let total_text = export_text(&cluster, "").replace(",2,1,1", ",2,1,3");
+    fill_offer(&api, &offer, 30);
+    let remainder_text = export_text(&cluster, "").replace(",2,1,1", ",2,1,3");
     api.post_offer(json!({ "member_id": 2, "client_reference": "box" }));
-    let text_with_ids = export_text(&cluster);
-    api.change_offer(&offer, "edit", json!({ "quantity": 80 })).expect_success();
-    api.change_offer(&offer, "cancel", json!({})).expect_success();
-    assert_eq!(update_from_text(&cluster, &text_with_ids).unwrap()["added_count"], 0);
-    let message = update_from_text(&cluster, &text_without_ids).unwrap_err();
-    assert!(message.contains("row 2, column filled_quantity"), "{message}");
+    let text_with_ids = export_text(&cluster, "");
+    api.change_offer(&offer, "edit", json!({ "quantity": 80, "lot_size": 2 })).expect_success();
+    cancel_offer(&api, &offer);
+    for text in [total_text, remainder_text, text_with_ids] {
+        let report = import_text(&cluster, &text, "--update").unwrap();
+        assert_eq!([&report["added_count"], &report["closed_count"]], [0, 1]);
+        assert_eq!(report["closed_offers"][0]["offer_id"], offer["offer_id"]);
+    }
     assert!(list_open_offers(&api).is_empty());
 }
 
@@ -285,301 +205,67 @@ fn update_does_not_clear_a_term_for_which_the_file_has_no_column() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
     let offer = api.post_offer(json!({ "member_id": 1, "client_reference": "box", "lot_size": 5 }));
-    let message = import_boxes(&cluster, &[(parse_u64(&offer["offer_id"]), 50)], "--update").unwrap_err();
-    assert!(message.contains("row 2, column lot_size: the file lacks this column"), "{message}");
+    for option in ["--update", "--sync"] {
+        let message = import_rows(&cluster, "box,1,1,50,2,1,1\n", option).unwrap_err();
+        assert!(message.contains("row 2, column lot_size: the file lacks this column"), "{message}");
+    }
     assert_eq!(list_open_offers(&api), [offer]);
 }
 
 #[test]
-fn new_row_with_earlier_terms_of_a_corrected_sibling_is_posted_once() {
-    let cluster = start_cluster();
+fn export_of_offers_with_one_reference_corrects_each_and_imports_into_another_cluster() {
+    let [cluster, other_cluster] = [start_cluster(), start_cluster()];
     let api = Api::for_gateway(&cluster, 0);
-    import_boxes(&cluster, &[(1, 100)], "").unwrap();
-    let offer_id = parse_u64(&list_open_offers(&api)[0]["offer_id"]);
-    // A post wrote the quantity 100, and an edit writes 7.
-    let files = [
-        &[(offer_id, 7)][..],
-        &[(offer_id, 7), (1, 100)],
-        &[(offer_id, 8), (1, 100)],
-        &[(offer_id, 8), (1, 100), (2, 7), (3, 8)],
-    ];
-    for rows in files.into_iter().flat_map(|rows| [rows; 2]) {
-        import_boxes(&cluster, rows, "--update").unwrap();
-        assert_eq!(list_open_quantities(&api), Vec::from_iter(rows.iter().map(|row| row.1)));
+    let offers = [70, 70, 90].map(|quantity| post_box(&api, quantity));
+    let text = export_text(&cluster, "").replace(",90,", ",95,");
+    assert_eq!(import_text(&other_cluster, &text, "").unwrap()["added_count"], 3);
+    for expected_count in [1, 0] {
+        let report = import_text(&cluster, &text, "--update").unwrap();
+        assert_eq!([&report["added_count"], &report["updated_count"]], [0, expected_count]);
     }
-}
-
-/// The row for which [`post_as_release_0_2_0`] stands.
-fn format_released_row(offer_id: u64) -> String {
-    format!("a,1,0,5,1,3,4,{offer_id}\na,1,0,5,2,3,4,{offer_id}\n")
-}
-
-/// Sends the post of that release's import. `id_suffix` numbers identical rows from the second on.
-fn post_as_release_0_2_0(api: &Api, id_suffix: &str) -> Reply {
-    let wants = [1, 2].map(|good| json!({ "good": good, "limit_give": 3, "limit_receive": 4 }));
-    let body = json!({
-        "request_id": format!("csv-52e1862147f0cbc88c58{id_suffix}"), "client_reference": "a",
-        "member_id": 1, "give_good": 0, "quantity": 5, "wants": wants,
-    });
-    api.post("/v1/offers", body)
-}
-
-fn import_released_rows(cluster: &LocalCluster, row_count: u64) -> Value {
-    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id";
-    let rows = String::from_iter((1..=row_count).map(format_released_row));
-    update_from_text(cluster, &format!("{header}\n{rows}")).unwrap()
-}
-
-fn edit_and_cancel_offer(api: &Api, offer: &Value) {
-    api.change_offer(offer, "edit", json!({ "quantity": 6 })).expect_success();
-    api.change_offer(offer, "cancel", json!({})).expect_success();
+    let edited = api.get_offer(&offers[2]);
+    assert_eq!((parse_u64(&edited["quantity"]), &edited["client_reference"]), (95, &json!("box")));
+    assert_eq!(edited["offer_key"], format!("box (offer {})", parse_u64(&edited["offer_id"])));
 }
 
 #[test]
-fn row_that_release_0_2_0_imported_is_not_posted_again_after_an_edit_and_a_cancel() {
+fn row_does_not_edit_or_double_an_offer_whose_reference_is_the_key_of_another() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
-    edit_and_cancel_offer(&api, &post_as_release_0_2_0(&api, "").expect_success()["offer"]);
-    let revision = api.get_revision();
-    assert_eq!(import_released_rows(&cluster, 1)["added_count"], 0);
-    assert_eq!(api.get_revision(), revision);
-    let report = import_rows(&cluster, "a,1,0,5,1,3,4\na,1,0,5,2,3,4\nb,1,0,9,1,3,4\n", "").unwrap();
-    assert_eq!([&report["offer_count"], &report["added_count"]], [2, 1]);
-    // The new row takes one revision for its post and one for the id of its terms.
-    assert_eq!((list_open_quantities(&api), api.get_revision()), (vec![9], revision + 2));
+    import_rows(&cluster, "box,1,1,5,2,1,1\n", "").unwrap();
+    fill_offer(&api, &get_keyed_offer(&api, "box"), 5);
+    let offer = post_box(&api, 70);
+    let text = export_text(&cluster, "");
+    assert_eq!(import_text(&cluster, &text, "--sync").unwrap()["added_count"], 0);
+    let message = import_text(&cluster, &text.replace(",70,", ",75,"), "--sync").unwrap_err();
+    assert!(message.contains("is the key of offer"), "{message}");
+    assert_eq!(list_open_offers(&api), [offer]);
 }
 
 #[test]
-fn second_of_two_identical_rows_that_release_0_2_0_imported_is_not_posted_again() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    // The first row equals an offer that no import has posted, so its id stays unused.
-    post_as_release_0_2_0(&api, "-unrelated").expect_success();
-    edit_and_cancel_offer(&api, &post_as_release_0_2_0(&api, "-2").expect_success()["offer"]);
-    assert_eq!(import_released_rows(&cluster, 2)["added_count"], 0);
-    assert_eq!(import_released_rows(&cluster, 3)["added_count"], 1);
+fn token_that_cannot_see_references_is_refused() {
+    let (cluster, token_file) = (start_cluster(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&token_file, cluster.create_token(Role::Solver, "fleet", None).unwrap()).unwrap();
+    let rows = String::from_iter((1..300).map(|member_id| format!("r{member_id},{member_id},1,5,2,1,1\n")));
+    import_rows(&cluster, &rows, "").unwrap();
+    let options = format!("--dry-run --token-file {}", token_file.path().display());
+    let message = import_rows(&cluster, &rows, &options).unwrap_err();
+    assert!(message.contains("the token has the role solver"), "{message}");
 }
 
 #[test]
-fn release_0_2_0_does_not_post_an_imported_row_again_after_an_edit_and_a_cancel() {
+fn exported_fills_have_the_offer_ref_of_the_exported_offers() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
-    assert_eq!(import_released_rows(&cluster, 2)["added_count"], 2);
-    list_open_offers(&api).iter().for_each(|offer| edit_and_cancel_offer(&api, offer));
-    for id_suffix in ["", "-2"] {
-        assert_eq!(post_as_release_0_2_0(&api, id_suffix).body["reason"], "ID_CONFLICT");
-    }
-    // No offer counts twice, under the id of its post and under that of its terms.
-    assert_eq!(import_released_rows(&cluster, 3)["added_count"], 1);
-}
-
-#[test]
-fn edit_to_the_first_terms_of_a_sibling_is_not_posted_after_its_offer_has_closed() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    import_boxes(&cluster, &[(1, 10)], "").unwrap();
-    let first_id = parse_u64(&list_open_offers(&api)[0]["offer_id"]);
-    let second = post_box(&api, 20);
-    let rows = [(first_id, 30), (parse_u64(&second["offer_id"]), 10)];
-    assert_eq!(import_boxes(&cluster, &rows, "--update").unwrap()["updated_count"], 2);
-    edit_and_cancel_offer(&api, &second);
-    assert_eq!(import_boxes(&cluster, &rows, "--update").unwrap()["added_count"], 0);
-}
-
-/// Compares rows with one reference and these quantities with the cluster.
-async fn prepare_import(cluster: &LocalCluster, subject: &str, quantities: &[u64]) -> (Import, Client) {
-    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id\n";
-    let token = cluster.create_token(Role::Trader, subject, None).unwrap();
-    let options = ClientOptions::new(cluster.get_access().unwrap().endpoints, token, None);
-    let client = Client::connect(options).await.unwrap();
-    let rows = (1..).zip(quantities).map(|(id, quantity)| format!("a,1,2,{quantity},3,1,1,{id}\n"));
-    let text = header.to_owned() + &String::from_iter(rows);
-    let file = OfferFile::read(text.as_bytes(), Default::default()).unwrap();
-    (Import::prepare(file, &client, false).await.unwrap(), client)
-}
-
-fn list_sorted_quantities(cluster: &LocalCluster) -> Vec<u64> {
-    let page = Api::for_gateway(cluster, 0).get("/v1/members/1/offers?page_size=10000").expect_success();
-    let offers = page["offers"].as_array().unwrap();
-    let mut quantities = Vec::from_iter(offers.iter().map(|offer| parse_u64(&offer["quantity"])));
-    quantities.sort_unstable();
-    quantities
-}
-
-#[tokio::test]
-async fn offers_of_one_reference_share_their_round_trips() {
-    let (cluster, quantities) = (start_cluster(), Vec::from_iter(1..=1_001));
-    // The second import reads the posts of the first.
-    for row_count in [1_000, 1_001] {
-        let (import, client) = prepare_import(&cluster, "shop", &quantities[..row_count]).await;
-        import.write_offers(&client, drop).await.unwrap();
-        assert_eq!(list_sorted_quantities(&cluster), quantities[..row_count]);
-        let message_count = client.statistics().write_message_count.load(Relaxed);
-        assert!(message_count < 1_000, "message_count is {message_count}");
-    }
-}
-
-#[tokio::test]
-async fn import_of_one_reference_that_resumes_after_another_has_finished_posts_no_offer_twice() {
-    let (cluster, quantities) = (start_cluster(), Vec::from_iter(1..=200));
-    let (import, client) = prepare_import(&cluster, "shop", &quantities).await;
-    let mut paused_import = Box::pin(import.write_offers(&client, drop));
-    while list_sorted_quantities(&cluster).len() < 5 {
-        assert!(futures::poll!(&mut paused_import).is_pending());
-        tokio::task::yield_now().await;
-    }
-    let reversed = Vec::from_iter(quantities.iter().copied().rev());
-    assert_eq!(
-        import_concurrently(&cluster, &[("shop", &reversed), ("operator", &quantities)]).await,
-        [""; 0]
-    );
-    assert_eq!(paused_import.await.unwrap().offer_count, 200);
-    assert_eq!(list_sorted_quantities(&cluster), quantities);
-}
-
-/// Each import has a subject and the quantities of its rows, which share one reference. All compare their files with the
-/// cluster before any writes. Returns the messages of those that fail.
-async fn import_concurrently(cluster: &LocalCluster, files: &[(&str, &[u64])]) -> Vec<String> {
-    let mut imports = Vec::new();
-    for (subject, quantities) in files {
-        let (import, client) = prepare_import(cluster, subject, quantities).await;
-        imports.push(async move { import.write_offers(&client, drop).await });
-    }
-    let results = futures::future::join_all(imports).await;
-    results.into_iter().filter_map(|result| Some(result.err()?.to_string())).collect()
-}
-
-#[tokio::test]
-async fn concurrent_imports_post_an_offer_once_whatever_their_subjects_are() {
-    let cluster = start_cluster();
-    let errors = import_concurrently(&cluster, &[("shop", &[9]), ("shop", &[9]), ("operator", &[9])]).await;
-    assert_eq!((list_open_quantities(&Api::for_gateway(&cluster, 0)), errors), (vec![9], vec![]));
-}
-
-#[tokio::test]
-async fn one_of_concurrent_imports_with_different_terms_posts_and_the_others_fail() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    // From the second round on, the reference has closed offers.
-    for first in [10, 20, 30] {
-        let files = [("shop", &[first][..]), ("shop", &[first + 1]), ("operator", &[first + 2])];
-        let errors = import_concurrently(&cluster, &files).await;
-        let offers = list_open_offers(&api);
-        assert_eq!((offers.len(), errors.len()), (1, 2), "{errors:?}");
-        let expected = format!("a concurrent import has posted offer {}", parse_u64(&offers[0]["offer_id"]));
-        assert!(
-            errors.iter().all(|error| error.contains("row 2") && error.contains(&expected)),
-            "{errors:?}"
-        );
-        api.change_offer(&offers[0], "cancel", json!({})).expect_success();
-    }
-}
-
-#[tokio::test]
-async fn concurrent_imports_post_each_offer_of_a_shared_reference_once() {
-    let cluster = start_cluster();
-    let errors = import_concurrently(&cluster, &[("shop", &[5, 5, 6, 7]), ("operator", &[7, 6, 5, 5])]).await;
-    let mut quantities = list_open_quantities(&Api::for_gateway(&cluster, 0));
-    quantities.sort_unstable();
-    assert_eq!((quantities, errors), (vec![5, 5, 6, 7], vec![]));
-}
-
-/// Like [`import_boxes`] with `--update`, through the library. Returns `added_count`.
-async fn update_boxes(cluster: &LocalCluster, rows: &[(u64, u64)]) -> u64 {
-    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id\n";
-    let rows = rows.iter().map(|(offer_id, quantity)| format!("box,1,1,{quantity},2,1,1,{offer_id}\n"));
-    let (text, access) = (header.to_owned() + &String::from_iter(rows), cluster.get_access().unwrap());
-    let client = Client::connect(ClientOptions::new(access.endpoints, access.token, None)).await.unwrap();
-    let file = OfferFile::read(text.as_bytes(), Default::default()).unwrap();
-    let import = Import::prepare(file, &client, true).await.unwrap();
-    import.write_offers(&client, drop).await.unwrap().added_count
-}
-
-#[tokio::test]
-async fn edit_to_the_terms_of_a_new_sibling_is_not_posted_after_its_offer_has_closed() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    let offer = post_box(&api, 10);
-    let rows = [(parse_u64(&offer["offer_id"]), 20), (2, 20)];
-    assert_eq!(update_boxes(&cluster, &rows).await, 1);
-    edit_and_cancel_offer(&api, &offer);
-    assert_eq!(update_boxes(&cluster, &rows).await, 0);
-}
-
-#[tokio::test]
-async fn offer_that_was_corrected_back_to_its_first_terms_counts_for_one_row() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    update_boxes(&cluster, &[(1, 10)]).await;
-    let offer = list_open_offers(&api).remove(0);
-    let offer_id = parse_u64(&offer["offer_id"]);
-    for quantity in [20, 10] {
-        update_boxes(&cluster, &[(offer_id, quantity)]).await;
-    }
-    edit_and_cancel_offer(&api, &offer);
-    assert_eq!(update_boxes(&cluster, &[(offer_id, 10), (2, 10)]).await, 1, "the new row was skipped");
-}
-
-#[test]
-fn edit_to_the_terms_of_omitted_rows_is_not_posted_after_its_offer_has_closed() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    // These posts reserve the first five ids of the terms with quantity 20.
-    import_boxes(&cluster, &[1, 2, 3, 4, 5].map(|offer_id| (offer_id, 20)), "").unwrap();
-    let mut rows =
-        Vec::from_iter(list_open_offers(&api).iter().map(|offer| (parse_u64(&offer["offer_id"]), 30)));
-    let offers = [10, 11].map(|quantity| post_box(&api, quantity));
-    rows.extend(offers.iter().map(|offer| (parse_u64(&offer["offer_id"]), 20)));
-    assert_eq!(import_boxes(&cluster, &rows, "--update").unwrap()["updated_count"], 7);
-    offers.iter().for_each(|offer| edit_and_cancel_offer(&api, offer));
-    assert_eq!(import_boxes(&cluster, &rows, "--update").unwrap()["added_count"], 0);
-    rows.push((1, 20));
-    assert_eq!(import_boxes(&cluster, &rows, "--update").unwrap()["added_count"], 1);
-}
-
-#[test]
-#[should_panic(expected = "the row was posted again")]
-fn known_issue_release_0_2_0_posts_a_row_of_an_interrupted_import_again_after_an_edit_and_a_cancel() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    // The current import sends this post, and is interrupted before it reserves the id of the terms.
-    let wants = [1, 2].map(|good| json!({ "good": good, "limit_give": 3, "limit_receive": 4 }));
-    let body = json!({
-        "request_id": "folkring-shared:a96faf705af16834e6c6-1", "client_reference": "a",
-        "member_id": 1, "give_good": 0, "quantity": 5, "wants": wants,
-    });
-    edit_and_cancel_offer(&api, &api.post("/v1/offers", body).expect_success()["offer"]);
-    post_as_release_0_2_0(&api, "");
-    assert!(list_open_offers(&api).is_empty(), "the row was posted again");
-}
-
-#[test]
-fn offer_of_release_0_2_0_that_was_corrected_back_to_its_first_terms_counts_for_one_row() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    let offer = post_as_release_0_2_0(&api, "").expect_success()["offer"].clone();
-    api.change_offer(&offer, "edit", json!({ "quantity": 9 })).expect_success();
-    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id";
-    let text = format!("{header}\n{}", format_released_row(parse_u64(&offer["offer_id"])));
-    assert_eq!(update_from_text(&cluster, &text).unwrap()["updated_count"], 1);
-    edit_and_cancel_offer(&api, &offer);
-    assert_eq!(import_released_rows(&cluster, 2)["added_count"], 1, "the new row was skipped");
-}
-
-#[test]
-fn edit_is_not_posted_again_although_the_edit_of_a_sibling_left_a_lower_id_unused() {
-    let cluster = start_cluster();
-    let api = Api::for_gateway(&cluster, 0);
-    let offers = ["", "-2", "-unrelated"]
-        .map(|suffix| post_as_release_0_2_0(&api, suffix).expect_success()["offer"].clone());
-    for offer in [&offers[0], &offers[2]] {
-        api.change_offer(offer, "edit", json!({ "quantity": 9 })).expect_success();
-    }
-    // The first offer has id 1 already, so id 3 stays unused, and the last offer takes id 4.
-    let header = "offer_ref,member_id,give_good,quantity,want_good,limit_give,limit_receive,offer_id";
-    let rows = offers.iter().map(|offer| format_released_row(parse_u64(&offer["offer_id"])));
-    let text = format!("{header}\n{}", String::from_iter(rows));
-    assert_eq!(update_from_text(&cluster, &text).unwrap()["updated_count"], 2);
-    offers.iter().for_each(|offer| edit_and_cancel_offer(&api, offer));
-    assert_eq!(update_from_text(&cluster, &text).unwrap()["added_count"], 0);
+    import_rows(&cluster, "'=key,1,1,5,2,1,1\n", "").unwrap();
+    let keyed = list_open_offers(&api).remove(0);
+    api.change_offer(&keyed, "edit", json!({ "client_reference": "other" })).expect_success();
+    let offers = [keyed, post_box(&api, 5), api.post_offer(json!({ "member_id": 1 }))];
+    offers.iter().for_each(|offer| fill_offer(&api, offer, 1));
+    let (fills, open_offers) = (export_text(&cluster, "--fills"), export_text(&cluster, ""));
+    let expected = ["offer_ref", "'=key", "box", offers[2]["offer_id"].as_str().unwrap()];
+    assert_eq!(Vec::from_iter(fills.lines().filter_map(|line| line.rsplit(',').next())), expected);
+    let mut references = Vec::from_iter(open_offers.lines().filter_map(|line| line.split(',').next()));
+    references.sort_by_key(|reference| expected.iter().position(|other| other == reference));
+    assert_eq!(references, expected);
 }

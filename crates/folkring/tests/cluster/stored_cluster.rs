@@ -153,9 +153,47 @@ fn start_and_verify_cluster(cluster: &LocalCluster, results_path: &Path) {
         assert_eq!(api.with_token(token).get("/v1/offers").status, *status);
     }
     verify_offers(&api, &expected);
+    // The command follows the cluster's list of gateways.
+    if api.get("/v1/gateways").expect_success()["endpoints"][0] == api.endpoint {
+        verify_import(cluster, &expected);
+    }
     let cancel = api.change_offer(&expected.offers[0].0, "cancel", json!({ "request_id": "new" }));
     assert_eq!(cancel.expect_success()["offer"]["status"], "CANCELLED");
     assert_no_panic(cluster.directory().path());
+}
+
+/// A file with the fixture's offers, open and closed, adopts them and posts nothing.
+fn verify_import(cluster: &LocalCluster, expected: &Results) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let mut text = "offer_ref,member_id,give_good,quantity,lot_size,minimum_fill,expires_at,offer_id,\
+                    want_good,limit_give,limit_receive\n"
+        .to_owned();
+    for (number, (offer, _)) in (1..).zip(&expected.offers) {
+        let fields = [
+            "client_reference",
+            "member_id",
+            "give_good",
+            "quantity",
+            "lot_size",
+            "minimum_fill",
+            "expires_at",
+        ];
+        let cells = fields.map(|field| offer[field].to_string()).join(",");
+        for want in offer["wants"].as_array().unwrap() {
+            text += &format!(
+                "{cells},{number},{},{},{}\n",
+                want["good"], want["limit_give"], want["limit_receive"]
+            );
+        }
+    }
+    fs::write(&file, text).unwrap();
+    let report = run_command(cluster.directory(), &format!("import {}", file.path().display())).unwrap();
+    assert_eq!([&report["offer_count"], &report["added_count"]], [expected.offers.len(), 0]);
+    for (offer, _) in expected.offers.iter().take(3) {
+        let (member_id, key) = (parse_u64(&offer["member_id"]), offer["client_reference"].as_str().unwrap());
+        let found = Api::for_gateway(cluster, 0).get(&format!("/v1/members/{member_id}/offers/{key}"));
+        assert_eq!(found.expect_success()["offer"]["offer_id"], offer["offer_id"]);
+    }
 }
 
 fn verify_offers(api: &Api, expected: &Results) {
