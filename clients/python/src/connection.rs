@@ -94,6 +94,10 @@ impl Connection {
                 let proposal_id: String = decode_json(request)?;
                 Call::new(async move { encode_json(client.get_proposal(&proposal_id).await?) })
             }
+            "get_offer_by_key" => {
+                let v1::GetOfferByKeyRequest { member_id, offer_key } = decode_json(request)?;
+                Call::new(async move { encode_json(client.get_offer_by_key(member_id, &offer_key).await?) })
+            }
             "get_fleet_statistics" => {
                 Call::new(async move { encode_json(client.get_fleet_statistics().await?.fleets) })
             }

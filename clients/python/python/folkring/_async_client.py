@@ -13,6 +13,7 @@ from ._models import (
     FillPage,
     FillStreamPage,
     FleetStatistics,
+    KeyedOffer,
     OfferPage,
     Order,
     Receipt,
@@ -44,6 +45,9 @@ class AsyncClient:
 
     async def get_offers(self, offer_ids: Iterable[int], *, revision: int | None = None) -> OfferPage:
         return await self._calls.get_offers(offer_ids, revision).run_async()
+
+    async def get_offer_by_key(self, member_id: int, offer_key: str) -> KeyedOffer | None:
+        return await self._calls.get_offer_by_key(member_id, offer_key).run_async()
 
     async def get_snapshot(
         self,

@@ -15,6 +15,7 @@ from ._models import (
     FillPage,
     FillStreamPage,
     FleetStatistics,
+    KeyedOffer,
     OfferPage,
     Order,
     ReceiptPage,
@@ -64,6 +65,7 @@ class _ReadRequest(TypedDict, total=False):
     offer_ids: list[int]
     goods: list[int]
     member_id: int
+    offer_key: str
     revision: int | None
     after_revision: int
     start_time: datetime | None
@@ -122,6 +124,10 @@ class CallFactory:
         return self._prepare_read(
             "get_offers", {"offer_ids": list(offer_ids), "revision": revision}, OfferPage
         )
+
+    def get_offer_by_key(self, member_id: int, offer_key: str) -> JsonCall[KeyedOffer | None]:
+        request = {"member_id": member_id, "offer_key": offer_key}
+        return self._prepare_read("get_offer_by_key", request, KeyedOffer | None)
 
     def get_snapshot(
         self, revision: int | None, page_size: int, page_token: str, goods: Iterable[int] | None

@@ -12,6 +12,7 @@ from ._models import (
     FillPage,
     FillStreamPage,
     FleetStatistics,
+    KeyedOffer,
     OfferPage,
     Order,
     Receipt,
@@ -45,6 +46,10 @@ class Client:
     def get_offers(self, offer_ids: Iterable[int], *, revision: int | None = None) -> OfferPage:
         """Read up to 10,000 offers at one revision, closed ones included. Unknown ids are omitted."""
         return self._calls.get_offers(offer_ids, revision).run_blocking()
+
+    def get_offer_by_key(self, member_id: int, offer_key: str) -> KeyedOffer | None:
+        """Read the latest offer of a key, open or closed. None means that no put has created the key."""
+        return self._calls.get_offer_by_key(member_id, offer_key).run_blocking()
 
     def get_snapshot(
         self,

@@ -28,6 +28,13 @@ class OfferStatus(StrEnum):
     EXPIRED = "EXPIRED"
 
 
+class PutResult(StrEnum):
+    CREATED = "CREATED"
+    UNCHANGED = "UNCHANGED"
+    UPDATED = "UPDATED"
+    CLOSED = "CLOSED"
+
+
 class Want(Struct, frozen=True):
     """At least `limit_receive` of `good` for each `limit_give` given."""
 
@@ -49,6 +56,7 @@ class Offer(Struct, frozen=True):
     client_reference: str
     status: OfferStatus
     expires_at: datetime | None = None
+    offer_key: str | None = None
 
     @property
     def remaining_quantity(self) -> int:
@@ -73,6 +81,7 @@ class FillRecord(Fill, frozen=True):
     proposal_id: str
     committed_at: datetime
     client_reference: str = ""
+    offer_key: str | None = None
 
 
 class Receipt(Struct, frozen=True):
@@ -100,6 +109,7 @@ class WriteResult(Struct, frozen=True):
     remaining_quantity: int | None = None
     conflicting_revision: int | None = None
     conflicting_offer_id: int | None = None
+    put_result: PutResult | None = None
 
     def __post_init__(self) -> None:
         if self.reason == "REASON_UNSPECIFIED":
@@ -117,11 +127,20 @@ class WriteResult(Struct, frozen=True):
         return self
 
     def get_offer(self) -> Offer:
-        """Return the offer after a committed post, edit, fill or cancel, or raise."""
+        """Return the offer after a committed post, put, edit, fill or cancel, or raise."""
         offer = self.raise_for_outcome().offer
         if offer is None:
-            raise TypeError("the result of a proposal or a cancel-all has no offer")
+            raise TypeError(
+                "the result of a proposal, a cancel-all or a dry run that would create has no offer"
+            )
         return offer
+
+
+class KeyedOffer(Struct, frozen=True):
+    """The latest offer of a key at `revision`."""
+
+    revision: int
+    offer: Offer
 
 
 class OfferPage(Struct, frozen=True):
@@ -159,6 +178,7 @@ class OfferChange(Struct, frozen=True):
     minimum_fill: int | None = None
     expires_at: datetime | None = None
     client_reference: str | None = None
+    offer_key: str | None = None
 
 
 class ChangeEvent(Struct, frozen=True):

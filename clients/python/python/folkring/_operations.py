@@ -20,10 +20,7 @@ class _TraderWrite(Struct, frozen=True, kw_only=True, omit_defaults=True):
             raise ValueError("request_id is empty; give 1 to 64 bytes or omit it")
 
 
-class Post(_TraderWrite, frozen=True, kw_only=True):
-    """Create an offer. `expires_at` must have a time zone."""
-
-    operation_name: ClassVar[str] = "post"
+class _TermsWrite(_TraderWrite, frozen=True, kw_only=True):
     give_good: int
     quantity: int
     wants: Sequence[Want]
@@ -31,6 +28,28 @@ class Post(_TraderWrite, frozen=True, kw_only=True):
     minimum_fill: int = 0
     expires_at: datetime | None = None
     client_reference: str = ""
+
+
+class Post(_TermsWrite, frozen=True, kw_only=True):
+    """Create an offer. `expires_at` must have a time zone."""
+
+    operation_name: ClassVar[str] = "post"
+
+
+class Put(_TermsWrite, frozen=True, kw_only=True):
+    """Create the offer of the member's `offer_key`, or replace all of its terms.
+
+    A key whose offer is closed gets a new one only with `reopen` or `reopen_unless_cancelled`.
+    """
+
+    operation_name: ClassVar[str] = "put"
+    offer_key: str
+    reopen: bool = False
+    reopen_unless_cancelled: bool = False
+    quantity_is_remaining: bool = False
+    create_only: bool = False
+    adopt_offer_id: int | None = None
+    dry_run: bool = False
 
 
 class Edit(_TraderWrite, frozen=True, kw_only=True):
@@ -62,8 +81,11 @@ class OwnerFill(_TraderWrite, frozen=True, kw_only=True):
 
 
 class Cancel(_TraderWrite, frozen=True, kw_only=True):
+    """Cancel an offer. With `allow_reopen`, a put with `reopen_unless_cancelled` can reopen its key."""
+
     operation_name: ClassVar[str] = "cancel"
     offer_id: int
+    allow_reopen: bool = False
 
 
 class CancelAll(_TraderWrite, frozen=True, kw_only=True):
@@ -96,7 +118,7 @@ class Proposal(Struct, frozen=True):
             raise ValueError("proposal_id is empty; give 1 to 64 bytes or omit it")
 
 
-Operation = Post | Edit | OwnerFill | Cancel | CancelAll | Proposal
+Operation = Post | Put | Edit | OwnerFill | Cancel | CancelAll | Proposal
 
 
 def build_legs(cycle: Sequence[BookOffer | Offer]) -> list[Leg] | None:
