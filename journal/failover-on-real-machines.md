@@ -8,3 +8,8 @@
 4. Do the machine log's priority and the controller's moves change the tail?
 
 Stalls and packet costs exist only on these machines, and 100 servers are the smallest cluster for which the targets are stated.
+
+For a second cluster:
+
+5. Do the cheap takeover and the compact feed keep their gains here, and what is now the highest scale within a p99 of 125 ms and a feed lag of 250 ms?
+6. Do `faults.toml` and `gray-faults.toml` run whole without a violation?

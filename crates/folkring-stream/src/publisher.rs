@@ -22,7 +22,8 @@ const MAX_MESSAGE_BYTES: u64 = 256 << 10;
 /// A subscription ends after this many `stream_timeout`s without an acknowledgement.
 const EXPIRY_TIMEOUT_COUNT: u32 = 8;
 const MAX_DEPTH: u8 = 8;
-/// A new subscription starts with the catch-up budget of this time, to bridge a failover at once.
+/// A new subscription starts with the catch-up budget of this time, to bridge a failover at once. One that
+/// lags by more than `stream_window_bytes` does not: it gains nothing, and a whole zone of them subscribes together.
 const INITIAL_CREDIT_DURATION: Duration = Duration::from_millis(80);
 
 struct BufferedBatch {
@@ -202,6 +203,9 @@ impl Publisher {
                     .map(|node_id| context.map().nodes.get(&node_id).map(|spec| spec.role));
                 let own_projection = own_role.map_or(Projection::Whole, Projection::from_role);
                 let projection = role.filter(|role| role.forwards_log()).map(Projection::from_role);
+                let lag_bytes = self.buffer.end_byte_offset
+                    - self.buffer.get_byte_offset(after_index.unwrap_or(u64::MAX));
+                let is_recent = lag_bytes <= context.settings.stream_window_bytes as u64;
                 let subscription = Subscription {
                     subscription_id,
                     slots,
@@ -213,7 +217,11 @@ impl Publisher {
                     last_heard: context.now,
                     needs_heartbeat: false,
                     last_batch_at: None,
-                    credit: Credit::new(compute_budget_bytes(context, INITIAL_CREDIT_DURATION)),
+                    credit: Credit::new(if is_recent {
+                        compute_budget_bytes(context, INITIAL_CREDIT_DURATION)
+                    } else {
+                        0
+                    }),
                 };
                 self.subscriptions.insert(from, subscription);
             }
@@ -493,6 +501,20 @@ mod tests {
             publisher.poll(context);
             assert_eq!(publisher.subscriptions[&machine_log].sent_tail, Some(expected_tail));
         }
+    }
+
+    #[test]
+    fn subscribers_that_return_from_a_long_outage_get_no_initial_burst() {
+        let context = &mut build_context(Role::Gateway, Settings::for_network());
+        let mut publisher = Publisher::default();
+        (1..=2_000).for_each(|index| append_batch(&mut publisher, context, index));
+        for node_id in 1..=25 {
+            let message =
+                SubscriberMessage::Subscribe { subscription_id: 1, after_index: Some(0), slots: None };
+            publisher.handle_message(context, NodeId(node_id), message);
+        }
+        (0..5).for_each(|_| publisher.poll(context));
+        assert_eq!(publisher.subscriptions.values().filter_map(|entry| entry.sent_index).max(), Some(1));
     }
 
     #[test]

@@ -6,6 +6,8 @@
 
 mod fallback;
 mod fetch;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 
@@ -49,6 +51,10 @@ struct Link {
     subscription_id: u64,
     subscribed_at: Instant,
     last_heard: Option<Instant>,
+    /// The subscriber's index after the last message, or at the subscription.
+    own_index: u64,
+    /// Whether the subscriber had all of the source's log after the last message.
+    is_caught_up: bool,
 }
 
 /// Pass it the messages that the role does not handle, then drain [`Subscriber::take_event`]. It
@@ -301,6 +307,9 @@ impl Subscriber {
         if self.position == Some(source_position) {
             self.stable_revision = self.stable_revision.max(stable_revision.min(source_position.revision));
         }
+        let link = self.links[link_index].as_mut().expect("link_index names a link");
+        let is_source_behind = end.index < std::mem::replace(&mut link.own_index, index);
+        link.is_caught_up = index >= end.index;
         if index < sent_index {
             context.count_event("stream_gap_detected");
             self.links[link_index] = None;
@@ -308,7 +317,10 @@ impl Subscriber {
             // A source that is behind this subscriber proves nothing: its log may continue differently.
             self.current_at = check_same_log(context, position, end).then_some(context.now);
         }
-        if link_index == PREFERRED {
+        // A source that returns from an outage answers long before it has anything new to send.
+        let needs_alternate =
+            is_source_behind && self.links[ALTERNATE].as_ref().is_some_and(|link| link.is_caught_up);
+        if link_index == PREFERRED && !needs_alternate {
             self.preferred_heard_at = context.now;
             self.links[ALTERNATE] = None;
             self.silent_links.clear();
@@ -448,8 +460,15 @@ impl Subscriber {
         context.send_message(source, Message::FromSubscriber(message));
         context
             .request_poll(context.now + context.get_silence_timeout().min(context.settings.stream_timeout()));
-        let link =
-            Link { source, is_to_relay, subscription_id, subscribed_at: context.now, last_heard: None };
+        let link = Link {
+            source,
+            is_to_relay,
+            subscription_id,
+            subscribed_at: context.now,
+            last_heard: None,
+            own_index: self.get_index(),
+            is_caught_up: false,
+        };
         self.links[link_index] = Some(link);
     }
 
@@ -475,42 +494,4 @@ fn check_same_log(context: &mut Context, own: Position, source: Position) -> boo
         context.stop_node(format!("the log has forked: this node is at {own:?}, its source at {source:?}"));
     }
     own == source
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use folkring_role::Action;
-    use folkring_test_support::build_context;
-    use folkring_wire::{Role, Settings};
-
-    #[test]
-    fn subscriber_is_current_only_at_the_exact_end_of_its_source() {
-        let position = Position { index: 5, hash: 1, ..Position::default() };
-        for (end, is_current, is_stopped) in [
-            (position, true, false),
-            (Position { index: 4, ..position }, false, false),
-            (Position { hash: 2, ..position }, false, true),
-        ] {
-            let context = &mut build_context(Role::Gateway, Settings::default());
-            let mut subscriber = Subscriber::new(context, Some(position), None, GapPolicy::Fetch);
-            subscriber.ensure_link(context, PREFERRED, LogSource::Relay(NodeId(1)), false);
-            let heartbeat = PublisherMessage::Batches {
-                subscription_id: subscriber.last_id,
-                batches: Vec::new(),
-                sent_index: position.index,
-                end,
-                depth: 0,
-                clock: Default::default(),
-                map_version: 1,
-                stable_revision: Revision(0),
-            };
-            subscriber.handle_publisher_message(context, NodeId(1), heartbeat);
-            assert_eq!(subscriber.is_current(context), is_current, "{end:?}");
-            assert_eq!(
-                context.drain_actions().any(|action| matches!(action, Action::Stop { .. })),
-                is_stopped
-            );
-        }
-    }
 }
