@@ -6,3 +6,4 @@
 4 KiB per event.
 
 **Test.** `event_stream_disables_the_buffering_of_nginx` checks the header.
+Through nginx 1.22.1, af3ef0f delivered no byte within 5 s, and the fix delivered the first after 9 ms.

@@ -18,4 +18,6 @@ one. Later callers wait 100 ms for a new result, and then use the previous one, 
 **Cost.** A changed address can fail one more attempt. A command waits for the resolver's own timeout, once, if a name of its map does not resolve.
 A client's first request to a newly discovered gateway can time out and is repeated.
 
+With a real silent name server in a network namespace, `cluster status`, `offer cancel-all`, `offer get` and `export` each took 5.0 to 5.3 s. With af3ef0f, the cluster never elected a leader.
+
 **Tests.** `nodes_clients_and_commands_connect_although_each_lookup_takes_5_s`, and the unit tests of `folkring-tcp`. The S3 client's use of it has no test with a slow lookup.

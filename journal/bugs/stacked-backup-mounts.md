@@ -7,4 +7,6 @@ A relative location had a second fault: the mounts were counted from the working
 
 **Fix.** The count comes from the mount table, which lists covered mounts too. The location is made absolute when the archive is opened.
 
-**Test.** `mount_over_a_mount_point_or_its_parent_increases_the_count`
+A run with real mounts then showed a third fault, which the unit test could not: after a switch, the command listed the covered archive when it was stopped, and exited with an error.
+
+**Tests.** `mount_over_a_mount_point_or_its_parent_increases_the_count`, and `follower_moves_to_an_archive_that_is_mounted_over_its_working_directory`, which needs a user namespace.

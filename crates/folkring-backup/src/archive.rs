@@ -164,7 +164,7 @@ impl Archive {
 
     /// Switches to an archive that was mounted over this one, or that replaced it in a bucket, and accepts a new modification
     /// time of the same `archive.json`. Fails with [`ArchiveAbsent`] for any other archive, which an unmount may have uncovered.
-    pub(crate) async fn switch_to_mounted_archive(&mut self) -> Result<()> {
+    pub async fn switch_to_mounted_archive(&mut self) -> Result<()> {
         let current = self.reopen_location().await?;
         // A file system that is mounted again can have another device number.
         let is_same_archive =

@@ -38,9 +38,10 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     }
     run_with_client(globals, async |client| {
         let source = Source::new(client).await?;
-        let archive = Archive::open_for_cluster(location, &source.cluster_id).await?;
+        let mut archive = Archive::open_for_cluster(location, &source.cluster_id).await?;
         if arguments.follow {
             follow_until_signal(&source, &archive, Duration::from_millis(arguments.interval_ms)).await?;
+            archive.switch_to_mounted_archive().await?;
             return print_ranges(&archive, globals).await;
         }
         let progress = create_progress_bar(SLOT_COUNT as u64, "Backing up {wide_bar} {percent}% {elapsed}");

@@ -183,6 +183,38 @@ fn follower_does_not_switch_to_the_archive_that_an_unmount_uncovers() {
     assert_eq!(wait_until_archived(&cluster, &location).len(), 1);
 }
 
+#[test]
+fn follower_moves_to_an_archive_that_is_mounted_over_its_working_directory() {
+    const SCRIPT: &str = r#"
+        mkdir mount && mount -t tmpfs none mount && cd mount || exit
+        "$0" backup archive --follow --interval-ms 100 --directory "$1" & follower=$!
+        trap 'kill $follower; wait $follower; exit $?' EXIT
+        read line; mount --bind ../real "$PWD"; read line"#;
+    let build_namespace_command = || {
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c"]);
+        command
+    };
+    if !build_namespace_command().arg("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("skipped, because this user cannot create a mount namespace");
+    }
+    let (cluster, temporary) = (start_cluster(), tempfile::tempdir().unwrap());
+    let location = format!("{}/real/archive", temporary.path().display());
+    run_command(cluster.directory(), &format!("backup {location}")).unwrap();
+    let mut command = build_namespace_command();
+    command.args([SCRIPT, env!("CARGO_BIN_EXE_folkring")]).arg(cluster.directory().path());
+    let mut shell =
+        command.current_dir(&temporary).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(shell.stderr.take().unwrap()));
+    assert!(lines.next().unwrap().unwrap().contains("Wrote a snapshot"));
+
+    std::io::Write::write_all(shell.stdin.as_mut().unwrap(), b"\n").unwrap();
+    Api::for_gateway(&cluster, 0).post_offer(json!({}));
+    wait_until_archived(&cluster, &location);
+    // This closes the shell's input.
+    assert!(shell.wait().unwrap().success(), "{:?}", Vec::from_iter(lines));
+}
+
 /// Archives a snapshot and then four loops, each in other log objects. Returns their receipts.
 pub fn archive_loops(cluster: &LocalCluster, location: &str) -> Vec<Value> {
     let api = Api::for_gateway(cluster, 0);
