@@ -34,10 +34,13 @@ impl Finder {
         offer_ids: Vec<u64>,
         cleared_revision: Option<u64>,
         leg_index: Option<u32>,
+        is_expiry_unconfirmed: bool,
     ) -> PyResult<()> {
-        let outcome = cleared_revision
-            .map(Revision)
-            .map_or(LoopOutcome::NotCleared { leg_index }, LoopOutcome::Cleared);
+        let outcome = match (cleared_revision, leg_index) {
+            (Some(revision), _) => LoopOutcome::Cleared(Revision(revision)),
+            (None, Some(leg_index)) if is_expiry_unconfirmed => LoopOutcome::ExpiryUnconfirmed { leg_index },
+            (None, _) => LoopOutcome::NotCleared { leg_index },
+        };
         self.0.get()?.release_loop(offer_ids.into_iter().map(OfferId).collect(), outcome);
         Ok(())
     }

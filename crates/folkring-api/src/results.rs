@@ -52,6 +52,9 @@ pub fn classify_result(result: &WriteResult) -> (Outcome, Reason) {
         WriteResult::Valid { .. } | WriteResult::ValidPut { .. } => (Outcome::Valid, Reason::Unspecified),
         WriteResult::Rejected(rejection) => (Outcome::Rejected, rejection.reason().into()),
         WriteResult::Refused(Refusal::FutureVersion { .. }) => (Outcome::Refused, Reason::FutureVersion),
+        WriteResult::Refused(Refusal::ExpiryUnconfirmed { .. }) => {
+            (Outcome::Refused, Reason::ExpiryUnconfirmed)
+        }
         WriteResult::Refused(Refusal::Overloaded) => (Outcome::Refused, Reason::Overloaded),
         WriteResult::Refused(Refusal::Unavailable | Refusal::ArchiveUnavailable | Refusal::DiskFull) => {
             (Outcome::Refused, Reason::Unavailable)
@@ -104,7 +107,9 @@ pub fn encode_compact_result(result: &WriteResult) -> v1::WriteResult {
         WriteResult::Refused(Refusal::Overloaded) => {}
         WriteResult::Refused(refusal) => {
             encoded.message = refusal.to_string();
-            if let Refusal::FutureVersion { leg_index, .. } = refusal {
+            if let Refusal::FutureVersion { leg_index, .. } | Refusal::ExpiryUnconfirmed { leg_index } =
+                refusal
+            {
                 encoded.leg_index = leg_index.map(u32::from);
             }
         }

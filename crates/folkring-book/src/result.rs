@@ -52,6 +52,11 @@ pub enum Refusal {
         "the request refers to archived history, and the archive is unavailable; retry with the same id later"
     )]
     ArchiveUnavailable,
+    #[error(
+        "the offer's expires_at lies inside a jump of the cluster's clocks, so it can only be cancelled until the clocks are \
+         corrected, the jump has lasted an hour, or an operator runs `folkring cluster confirm-time`"
+    )]
+    ExpiryUnconfirmed { leg_index: Option<u8> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]

@@ -126,7 +126,7 @@ impl OfferState {
     }
 
     /// Returns the state after `operation` commits at `revision`, or `None` if it succeeds without a
-    /// change, as the cancel of a closed offer does. `log_time` must come from the log, where it is monotonic.
+    /// change, as the cancel of a closed offer does. `log_time` must come from the log.
     pub fn apply_operation(
         &self,
         operation: &StateOperation,

@@ -8,6 +8,7 @@
 //! So if one that touches several slots depends on an unstable version, the leader must copy that version's transaction into
 //! the same entry, or the candidate waits. See `journal/bugs/stable-revision.md`.
 
+mod expiry;
 mod outcome;
 mod put;
 #[cfg(test)]
@@ -22,7 +23,9 @@ use folkring_wire::certification::{
     VerdictWriter,
 };
 use folkring_wire::codec::{append_value, decode_value};
+use folkring_wire::map::ExpiryTimes;
 
+use self::expiry::check_expiry;
 use self::outcome::{Failure, ResolvedOffer, build_detail, build_patch, build_rejection};
 use self::window::{Lookup, RecentTerms, Window};
 
@@ -43,7 +46,7 @@ pub fn compute_window_entry_count(context: &folkring_role::Context) -> usize {
 
 /// The conditions under which one batch is certified.
 pub struct Conditions<'a> {
-    pub log_time: UnixMillis,
+    pub times: ExpiryTimes,
     pub id_horizon: UnixMillis,
     pub fill_horizon: UnixMillis,
     pub slot_owners: &'a [ShardId],
@@ -62,8 +65,7 @@ pub struct Output<'a> {
 
 /// The state of one leader in one term.
 pub struct Certifier {
-    /// Includes a rewind that has not committed yet.
-    pub time_rewinds: folkring_wire::map::TimeRewinds,
+    /// Includes a floor that has not committed yet.
     pub time_floors: folkring_wire::map::TimeFloors,
     /// The times that the log time has reached and the clocks have not, if the leader can set it back. An offer with
     /// such an expiry would be due at once, so its post or edit is validated again until the leader has done that.
@@ -73,12 +75,6 @@ pub struct Certifier {
     /// Whether a transaction may depend on an unstable version. Those are collected in `unstable_versions`.
     pub can_copy_dependencies: bool,
     pub unstable_versions: Vec<Revision>,
-    /// The time of an entry of this term that a shard has synced, with every rewind. The rejection of an offer that is due
-    /// only after it would not be final: a recovery of a lost log can return to an earlier time, or keep an entry that this
-    /// term has replaced.
-    pub stable_time: Option<UnixMillis>,
-    /// Whether a write waits for a later `stable_time`.
-    pub is_stable_time_required: std::cell::Cell<bool>,
     /// The destination of a slot move stores the slot's transactions only after this revision, so it may lack such a version.
     pub move_start_revision: Revision,
     /// The size of the newer terms that the current batch has inherited from edits.
@@ -108,14 +104,11 @@ impl Certifier {
             last_adoption_revision: Revision(0),
             offer_buffer: Vec::new(),
             terms_buffer: Vec::new(),
-            time_rewinds: Default::default(),
             time_floors: Default::default(),
             disputed_times: 0..0,
             is_rewind_required: false.into(),
             can_copy_dependencies: false,
             unstable_versions: Vec::new(),
-            stable_time: Some(UnixMillis::MAX),
-            is_stable_time_required: Default::default(),
             move_start_revision: Revision(0),
             merged_terms_bytes: 0,
             slot_loads: vec![0; SLOT_COUNT],
@@ -211,6 +204,9 @@ impl Certifier {
         output: &mut Output,
     ) -> Option<Verdict<'static>> {
         let mut failure = self.commit_candidate(header, offers, conditions, output).err()?;
+        if let Failure::OfferDue(index) = failure {
+            failure = self.expire_offer(&mut offers[index], conditions, output);
+        }
         if let Failure::Reject { rejection, is_permanent: false } = &failure {
             assert!(
                 header.request.is_none_or(|(request, _)| request.key_suffix.and(request.body_hash).is_some()),
@@ -223,6 +219,7 @@ impl Certifier {
             Failure::Refuse(refusal) => Verdict::Refused(refusal),
             Failure::Reject { rejection, .. } => Verdict::Rejected(rejection),
             Failure::Revalidate(min_revision) => Verdict::Revalidate { min_revision },
+            Failure::OfferDue(_) => unreachable!("the offer's expiry was logged above"),
             Failure::AwaitVersion(offer_id, version) => Verdict::AwaitVersion { offer_id, version },
         })
     }
@@ -249,7 +246,7 @@ impl Certifier {
                 return Err(Failure::Revalidate(self.revision));
             }
         }
-        self.resolve_offers(header, offers, conditions.log_time)?;
+        self.resolve_offers(header, offers, &conditions.times)?;
         // Logging an edit can evict the terms that it inherits, so they are copied.
         let mut terms_buffer = std::mem::take(&mut self.terms_buffer);
         terms_buffer.clear();
@@ -281,7 +278,7 @@ impl Certifier {
         &self,
         header: &CandidateHeader,
         offers: &mut [ResolvedOffer],
-        log_time: UnixMillis,
+        times: &ExpiryTimes,
     ) -> Result<(), Failure> {
         let (revision, mut previous_id) = (self.revision.next(), None);
         if matches!(header.kind, CandidateKind::CloseOffers) {
@@ -308,18 +305,8 @@ impl Certifier {
                 }
             }
             let leg_index = matches!(header.kind, CandidateKind::Loop { .. }).then_some(index);
-            let peak_time = self.time_rewinds.find_peak_time(candidate.state.version);
-            let offer_time = log_time.max(peak_time);
-            let is_due = |time: UnixMillis| candidate.state.is_due_to_expire(time.max(peak_time));
+            let offer_time = check_expiry(times, candidate, index, leg_index)?;
             match candidate.state.apply_operation(&candidate.operation, revision, offer_time) {
-                Err(_)
-                    if candidate.state.is_open()
-                        && is_due(log_time)
-                        && !self.stable_time.is_some_and(is_due) =>
-                {
-                    self.is_stable_time_required.set(true);
-                    return Err(Failure::Revalidate(self.revision));
-                }
                 Err(cause) => return Err(build_rejection(candidate, cause, leg_index)),
                 // A leg that names a version newer than its validation had its price checked against other terms.
                 Ok(_) if leg_index.is_some() && offer.newer_terms_version.is_some() => {
@@ -448,7 +435,7 @@ impl Certifier {
         }
         output.transactions.append_fields(
             revision,
-            conditions.log_time / 1_000,
+            conditions.times.log_time / 1_000,
             request,
             changed_offers.map(ResolvedOffer::to_change),
             detail,

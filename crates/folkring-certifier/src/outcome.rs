@@ -9,7 +9,12 @@ pub(crate) enum Failure {
     Revalidate(Revision),
     AwaitVersion(OfferId, Revision),
     Refuse(Refusal),
-    Reject { rejection: Rejection, is_permanent: bool },
+    /// The offer with this index is open, although it has expired.
+    OfferDue(usize),
+    Reject {
+        rejection: Rejection,
+        is_permanent: bool,
+    },
 }
 
 pub(crate) struct ResolvedOffer {

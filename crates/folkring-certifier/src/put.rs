@@ -4,7 +4,7 @@
 //! offer closes, which the window of offers shows. After either, the put is validated again. After a fill or an edit it is
 //! applied to the newest state instead, so that it does not lose on a busy offer.
 
-use folkring_book::{RejectionCause, StateOperation};
+use folkring_book::StateOperation;
 use folkring_wire::batch::{Detail, LoggedRequest};
 use folkring_wire::certification::{CandidateHeader, CandidateOffer, EncodedTerms, Verdict};
 use folkring_wire::codec::append_value;
@@ -33,15 +33,7 @@ impl Certifier {
             return Err(Failure::Revalidate(revision));
         }
         self.compare_newest_terms(&mut offers[0].candidate, terms)?;
-        self.resolve_offers(header, offers, conditions.log_time).map_err(|failure| match failure {
-            // The offer has become due. The proxy expires it before it decides the put.
-            Failure::Reject { rejection, .. }
-                if matches!(rejection.cause, RejectionCause::OfferClosed { .. }) =>
-            {
-                Failure::Revalidate(self.revision)
-            }
-            failure => failure,
-        })?;
+        self.resolve_offers(header, offers, &conditions.times)?;
         let CandidateOffer { offer_id, state, operation, .. } = offers[0].candidate;
         let is_adoption = matches!(operation, StateOperation::Put(put) if put.is_adoption);
         if offers[0].is_changed {

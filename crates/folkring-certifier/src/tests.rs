@@ -41,7 +41,7 @@ impl Fixture {
 
     fn certify_candidate(&mut self, candidate: &[u8]) -> Verdict<'_> {
         let conditions = Conditions {
-            log_time: 9_000,
+            times: folkring_wire::map::ExpiryTimes::new(9_000, None),
             id_horizon: 5_000,
             fill_horizon: 0,
             slot_owners: &[ShardId(0); SLOT_COUNT],

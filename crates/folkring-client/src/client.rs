@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use folkring_api::v1::{self, Outcome, Reason};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::pool::GatewayPool;
 use crate::retry::RetryPolicy;
@@ -112,11 +113,47 @@ impl Client {
     /// cancel the write.
     pub async fn submit(
         &self,
+        operation: Operation,
+    ) -> impl Future<Output = v1::WriteResult> + Send + Unpin + use<> {
+        let permit = self.acquire_permit(&operation).await;
+        self.queue_write(operation, permit)
+    }
+
+    /// Like [`Client::write`] for any number of writes, with the results in the same order. Once a request timeout has passed
+    /// without any verdict, the writes that are not queued yet are `REFUSED`.
+    pub async fn write_batch(&self, operations: impl IntoIterator<Item = Operation>) -> Vec<v1::WriteResult> {
+        let (started_us, mut pending, mut unsent_count) = (self.pool.get_time_us(), Vec::new(), 0);
+        let mut operations = operations.into_iter();
+        while let Some(operation) = operations.next() {
+            let permit = self.acquire_permit(&operation).await;
+            if self.pool.write_outage_us.load(Relaxed) > started_us {
+                unsent_count = 1 + operations.count();
+                break;
+            }
+            pending.push(self.queue_write(operation, permit));
+        }
+        let mut results = Vec::with_capacity(pending.len() + unsent_count);
+        for result in pending {
+            results.push(result.await);
+        }
+        let error = Error::new(
+            Reason::Unavailable,
+            "not sent, because no write had a verdict within the request timeout",
+        );
+        results.extend(std::iter::repeat_n(build_failure_result(Outcome::Refused, error), unsent_count));
+        results
+    }
+
+    async fn acquire_permit(&self, operation: &Operation) -> OwnedSemaphorePermit {
+        self.get_permits(operation).acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    fn queue_write(
+        &self,
         mut operation: Operation,
+        permit: OwnedSemaphorePermit,
     ) -> impl Future<Output = v1::WriteResult> + Send + Unpin + use<> {
         fill_request_id(&mut operation);
-        let permit =
-            self.get_permits(&operation).acquire_owned().await.expect("the semaphore is never closed");
         let (reply, result) = oneshot::channel();
         // A failed send drops `reply`, which is reported below.
         let _ = self.submissions.send(vec![Submission {

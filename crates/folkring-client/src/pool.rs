@@ -92,6 +92,8 @@ pub(crate) struct GatewayPool {
     pub created_at: Instant,
     /// The highest revision that a write of this client has committed.
     pub acknowledged_revision: AtomicU64,
+    /// When a write last reached the request timeout without any other write having had a verdict meanwhile.
+    pub write_outage_us: AtomicU64,
 }
 
 fn lock_list<T>(list: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -132,6 +134,7 @@ impl GatewayPool {
             selection_count: AtomicUsize::new(0),
             created_at: Instant::now(),
             acknowledged_revision: AtomicU64::new(0),
+            write_outage_us: AtomicU64::new(0),
         });
         options.endpoints.iter().try_for_each(|endpoint| pool.add_gateway(endpoint, true))?;
         Ok(pool)

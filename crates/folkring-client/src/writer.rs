@@ -80,6 +80,7 @@ struct Writer {
     subject: Arc<str>,
     /// Whether the latest finished write took longer than `SLOW_RESULT_US`.
     has_slow_results: bool,
+    last_verdict_us: u64,
 }
 
 /// The task ends when every sender is dropped and every write has its result.
@@ -108,6 +109,7 @@ pub(crate) fn spawn_writer(
         token: AsciiMetadataValue::from_static(""),
         subject: Arc::default(),
         has_slow_results: false,
+        last_verdict_us: 0,
     };
     tokio::spawn(writer.run(submissions, timer));
     Ok(sender)
@@ -152,7 +154,10 @@ fn classify_failure(result: &v1::WriteResult) -> Option<AttemptFailure> {
     match (result.outcome(), result.reason()) {
         (_, Reason::IdExpired) => Some(AttemptFailure::IdExpired),
         (Outcome::Unknown | Outcome::Unspecified, _) => Some(AttemptFailure::Unknown),
-        (_, Reason::Unauthenticated | Reason::PermissionDenied) => Some(AttemptFailure::Denied),
+        // The last lasts for up to an hour, and affects only some offers.
+        (_, Reason::Unauthenticated | Reason::PermissionDenied | Reason::ExpiryUnconfirmed) => {
+            Some(AttemptFailure::Denied)
+        }
         (Outcome::Refused, _) => Some(AttemptFailure::Refused),
         (Outcome::Committed | Outcome::Rejected | Outcome::Valid, _) => None,
     }
@@ -240,7 +245,8 @@ impl Writer {
         let (tag, mut result, mut stage_times) =
             (tagged.tag, tagged.result.unwrap_or_default(), tagged.stage_times);
         let is_commit = result.outcome() == Outcome::Committed;
-        let (finished, decision) = match classify_failure(&result) {
+        let failure = classify_failure(&result);
+        let (finished, decision) = match failure {
             Some(failure) => self.scheduler.handle_failure(tag, failure, now_us).unzip(),
             None => (self.scheduler.handle_verdict(gateway.index, tag, is_commit, now_us), None),
         };
@@ -252,6 +258,11 @@ impl Writer {
         else {
             return;
         };
+        if !matches!(failure, Some(AttemptFailure::Refused | AttemptFailure::Unknown)) {
+            self.last_verdict_us = now_us;
+        } else if self.last_verdict_us <= started_us {
+            self.pool.write_outage_us.store(now_us, Relaxed);
+        }
         self.has_slow_results = now_us > started_us + SLOW_RESULT_US;
         if !stage_times.is_empty() {
             add_client_stages(&mut stage_times, sent_us - submitted_us, now_us - sent_us);

@@ -298,3 +298,19 @@ async fn keepalive_closes_a_dead_connection_but_no_slow_or_idle_one() {
     slow_result.expect("the slow connection was closed");
     idle_result.expect("the idle connection was closed");
 }
+
+#[tokio::test]
+async fn batch_sends_no_further_write_after_a_request_timeout_without_a_verdict() {
+    // The mock opens a write stream, and ends it without a result.
+    let gateway = MockGateway::default().start_server(bind_listener());
+    let mut options = ClientOptions { max_pending_write_count: 4, ..gateway.build_options() };
+    options.retry.request_timeout_us = 300_000;
+    let client = Client::connect(options).await.unwrap();
+    for _ in 0..2 {
+        let operations = vec![folkring_client::Operation::Post(Default::default()); 40];
+        let results = await_with_timeout(client.write_batch(operations)).await;
+        let sent_count = results.iter().take_while(|result| !result.message.starts_with("not sent")).count();
+        assert_eq!((results.len(), sent_count), (40, 4));
+        assert!(results[4..].iter().all(|result| result.outcome() == v1::Outcome::Refused));
+    }
+}

@@ -3,9 +3,7 @@
 //! An expiry cannot be undone, so a wrong clock must not move the log time forward. A majority outvotes one wrong
 //! clock, but a shared time source steps all clocks at once. Each sequencer therefore votes with a [`BoundedClock`],
 //! which trusts the wall clock when the process starts, and afterwards gains at most a tenth of the elapsed time on the
-//! monotonic clock. If all clocks are a year ahead for 3 s, the log time gains 0.3 s.
-//!
-//! A step across a restart of a majority cannot be told from downtime. `leader/log_time.rs` limits and undoes its effect.
+//! monotonic clock. The leader compares those votes with the wall clocks, and records a larger difference in the map.
 
 use std::time::Duration;
 
@@ -28,8 +26,6 @@ const MAX_DRIFT_DIVISOR: u64 = 1_000;
 pub(crate) struct BoundedClock {
     /// The limit in microseconds, and [`Context::boot_clock`] when it was computed.
     limit: Option<(u64, Instant)>,
-    /// The latest log time that was not gained toward a fast clock, continued to the time of `limit`.
-    accepted_us: u64,
 }
 
 impl BoundedClock {
@@ -45,21 +41,9 @@ impl BoundedClock {
         self.read_us(context) / 1_000
     }
 
-    /// The limit never falls below `accepted_us`, so a wall clock that was behind counts again as soon as it is
-    /// corrected. Neither a fast clock that was outvoted nor what the limit gained toward one carries over to a later step.
-    fn advance_limit(&mut self, context: &Context, log_time: UnixMillis) {
-        let reading_us = self.read_us(context);
-        self.accepted_us +=
-            self.limit.map_or(0, |(_, updated_at)| context.boot_clock.0.saturating_sub(updated_at.0));
-        // A log time beyond the limit is from the stored log or from other sequencers, so this clock may have started behind it.
-        if log_time
-            > self.limit.map_or(0, |(limit_us, _)| limit_us.max(reading_us) / 1_000) + CLOCK_TOLERANCE_MS
-        {
-            self.accepted_us = self.accepted_us.max(log_time * 1_000);
-        } else if reading_us == context.wall_clock * 1_000 {
-            self.accepted_us = self.accepted_us.max(reading_us.min(log_time * 1_000));
-        }
-        self.limit = Some((self.accepted_us.max(reading_us).max(log_time * 1_000), context.boot_clock));
+    /// Neither a fast clock that was outvoted nor what the limit gained toward one carries over to a later step.
+    fn advance_limit(&mut self, context: &Context, confirmed_time: UnixMillis) {
+        self.limit = Some((self.read_us(context).max(confirmed_time * 1_000), context.boot_clock));
     }
 }
 
@@ -71,6 +55,8 @@ pub(crate) struct JumpDetector {
     max_offset_ms: i64,
     last_jump_at: Instant,
     sample: LogTimeSample,
+    /// See [`Consensus::is_elapsed_time_known`].
+    has_seen_current_log: bool,
 }
 
 impl JumpDetector {
@@ -113,9 +99,13 @@ struct ClockReading {
 
 impl Consensus {
     pub(crate) fn update_clocks(&mut self, context: &Context) {
-        let log_time = self.applied().log_time;
-        self.clock.advance_limit(context, log_time);
-        self.jump_detector.observe_log_time(context, log_time);
+        let times = self.applied().get_expiry_times();
+        self.clock.advance_limit(context, times.confirmed_time);
+        self.jump_detector.observe_log_time(context, times.log_time);
+        if !self.jump_detector.has_seen_current_log && times.log_time > 0 {
+            self.jump_detector.has_seen_current_log =
+                self.compute_time_lower_bound(context).abs_diff(times.clock_time) <= CLOCK_TOLERANCE_MS / 2;
+        }
     }
 
     /// `None` for a silent peer.
@@ -135,6 +125,12 @@ impl Consensus {
         })
     }
 
+    /// The latest time that the wall clocks of a majority of voters have reached.
+    pub fn compute_time_lower_bound(&self, context: &Context) -> UnixMillis {
+        self.membership
+            .compute_majority_value(|raft_id| self.read_clock(context, raft_id).map_or(0, |clock| clock.wall))
+    }
+
     /// The earliest time that the wall clocks of a majority of voters are known not to exceed.
     pub fn compute_time_upper_bound(&self, context: &Context) -> UnixMillis {
         // The complement reverses the order.
@@ -143,12 +139,9 @@ impl Consensus {
         })
     }
 
-    /// The log time that follows `log_time`, which was current when [`Context::boot_clock`] was `read_at`. It advances by the
-    /// elapsed time unless a majority's clocks are behind that, so a slow clock and a silent voter together do not stop it.
-    pub fn compute_next_time(&self, context: &Context, log_time: UnixMillis, read_at: Instant) -> UnixMillis {
-        let elapsed_ms = (context.boot_clock.0 / 1_000).saturating_sub(read_at.0 / 1_000);
-        let continued_time = (log_time + elapsed_ms).min(self.compute_time_upper_bound(context));
-        log_time.max(continued_time).max(self.compute_majority_time(context))
+    /// Whether this process has seen the log current. Otherwise the cluster may have been down before the process started.
+    pub fn is_elapsed_time_known(&self) -> bool {
+        self.jump_detector.has_seen_current_log
     }
 
     /// Estimates [`Context::boot_clock`] when the committed log time was current.
@@ -166,20 +159,18 @@ impl Consensus {
 
     /// Returns one problem for each voter whose wall clock disagrees with the cluster's time.
     pub fn describe_clock_disagreements(&self, context: &Context) -> Vec<String> {
-        let cluster_time = self.applied().log_time.max(self.compute_majority_time(context));
+        let has_jump = self.applied().map.extension.time_jump.is_some();
+        let cluster_time =
+            self.applied().log_time.max(if has_jump { 0 } else { self.compute_majority_time(context) });
         let describe_voter = |raft_id: RaftId| {
             let (clock, node_id) = (self.read_clock(context, raft_id)?, raft_id.node_id());
             let machine_id = context.map().nodes.get(&node_id)?.machine_id;
             let difference_ms = clock.wall.abs_diff(cluster_time);
             let direction = if clock.wall > cluster_time { "ahead of" } else { "behind" };
-            let alternative = match clock.wall > clock.bounded + CLOCK_TOLERANCE_MS {
-                true => " or, if it is right, restart that machine's nodes to make the cluster accept it",
-                false => " if it is wrong",
-            };
             (difference_ms > CLOCK_TOLERANCE_MS).then(|| {
                 format!(
                     "the clock of machine {machine_id} (sequencer node {node_id}) is {} s {direction} the cluster's \
-                     time; correct that clock{alternative}",
+                     time; correct that clock if it is wrong",
                     difference_ms / 1_000
                 )
             })
@@ -194,7 +185,7 @@ mod tests {
     use folkring_wire::NodeId;
 
     #[test]
-    fn bounded_clock_slews_toward_a_forward_step_and_returns_from_a_backward_step() {
+    fn bounded_clock_slews_toward_a_forward_step_and_remembers_only_the_confirmed_time() {
         let mut context = Context::new(NodeId(1), 1, Default::default(), Default::default());
         let mut clock = BoundedClock::default();
         for [boot_clock_ms, wall_clock, log_time, expected] in [
@@ -202,15 +193,14 @@ mod tests {
             [1_000, 51_050, 0, 51_050],
             [2_000, 900_000, 0, 52_150],
             [3_000, 53_050, 53_050, 53_050],
-            [4_000, 7, 0, 7],
-            [5_000, 55_050, 0, 55_050],
+            [4_000, 7, 53_050, 7],
+            [5_000, 55_050, 55_050, 55_050],
             // The second step starts from the corrected time.
-            [6_000, 900_000, 0, 56_150],
+            [6_000, 900_000, 55_050, 56_150],
             [7_000, 900_000, 800_000, 800_000],
-            // A reading that the log has not reached is not remembered.
-            [107_000, 905_000, 800_000, 905_000],
-            [108_000, 7, 800_000, 7],
-            [109_000, 907_000, 800_000, 902_100],
+            // The log time is set back, and the clock steps to the earlier time again.
+            [8_000, 58_050, 58_050, 58_050],
+            [9_000, 802_000, 58_050, 59_150],
         ] {
             (context.boot_clock, context.wall_clock) = (Instant(boot_clock_ms * 1_000), wall_clock);
             clock.advance_limit(&context, log_time);

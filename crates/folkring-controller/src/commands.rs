@@ -41,6 +41,8 @@ pub fn execute_command(map: &mut ClusterMap, command: AdminCommand, now: UnixMil
         AdminCommand::MoveSlots { first_slot, last_slot, shard_id } => {
             move_slots(&mut next, first_slot, last_slot, shard_id)?
         }
+        // The leader removes the jump before it executes commands.
+        AdminCommand::ConfirmTime => {}
     }
     *map = next;
     Ok(())

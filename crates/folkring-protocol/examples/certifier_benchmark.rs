@@ -79,7 +79,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
     let lag_ms = parse_argument(2, 30)? as u64;
     let slot_owners: Vec<_> = (0..SLOT_COUNT).map(|slot| ShardId((slot % SHARD_COUNT) as u16)).collect();
     let conditions = Conditions {
-        log_time: 1_800_000_000_000,
+        times: folkring_wire::map::ExpiryTimes::new(1_800_000_000_000, None),
         id_horizon: 0,
         fill_horizon: 0,
         slot_owners: &slot_owners,

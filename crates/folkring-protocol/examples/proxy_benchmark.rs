@@ -231,7 +231,7 @@ impl Benchmark {
                 self.certifier.certify_batch(
                     &candidates,
                     &Conditions {
-                        log_time: LOG_TIME,
+                        times: folkring_wire::map::ExpiryTimes::new(LOG_TIME, None),
                         id_horizon: 0,
                         fill_horizon: 0,
                         slot_owners,

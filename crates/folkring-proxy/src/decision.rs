@@ -12,6 +12,7 @@ use folkring_book::{
     Commit, Effect, LegTerms, OfferId, OfferState, Operation, Proposal, PutResult, Refusal, Rejection,
     RejectionCause, Revision, UnknownCause, WriteResult, check_ring,
 };
+use folkring_wire::map::{Expiry, ExpiryTimes, TimeJump};
 use folkring_wire::task::{PreparedWrite, Response, Task};
 use folkring_wire::validation::{Answer, StoredResult};
 use smallvec::SmallVec;
@@ -52,7 +53,11 @@ pub(crate) fn respond_with(result: WriteResult) -> Decision {
 }
 
 /// `commit_revision` is the newest that the proxy knows.
-pub(crate) fn decide_next_step(request: &RequestState, commit_revision: Revision) -> Decision {
+pub(crate) fn decide_next_step(
+    request: &RequestState,
+    commit_revision: Revision,
+    time_jump: Option<TimeJump>,
+) -> Decision {
     if request.observations.iter().any(|observation| matches!(observation.answer, Answer::SlotNotOwned)) {
         return Decision::ReadRevision;
     }
@@ -66,8 +71,14 @@ pub(crate) fn decide_next_step(request: &RequestState, commit_revision: Revision
     match &request.task {
         Task::Write(write) => {
             let (id, offers) = request.observations.split_first().expect("a write has an id check");
-            let decider =
-                WriteDecider { write, id, offers, commit_revision, read_revision: request.read_revision };
+            let decider = WriteDecider {
+                write,
+                id,
+                offers,
+                commit_revision,
+                read_revision: request.read_revision,
+                time_jump,
+            };
             match (decider.check_write(), &write.request.operation) {
                 (Err(decision), _) => *decision,
                 (Ok(()), Operation::Put(put)) => decide_put(put, request),
@@ -100,6 +111,7 @@ struct WriteDecider<'a> {
     offers: &'a [Observation],
     commit_revision: Revision,
     read_revision: Option<Revision>,
+    time_jump: Option<TimeJump>,
 }
 
 impl WriteDecider<'_> {
@@ -107,6 +119,9 @@ impl WriteDecider<'_> {
         let operation = &self.write.request.operation;
         if !operation.is_dry_run() {
             self.check_id()?;
+        }
+        if self.time_jump.is_some() && (operation.is_dry_run() || matches!(operation, Operation::Put(_))) {
+            self.check_unconfirmed_expiries()?;
         }
         match *operation {
             Operation::Post(_) | Operation::Put(_) | Operation::CancelAll { .. } => Ok(()),
@@ -124,6 +139,22 @@ impl WriteDecider<'_> {
                 _ => self.reject_missing_offer(offer_id, None),
             },
         }
+    }
+
+    /// The certifier does this too, but it never sees a dry run, and a put would first try to expire the offer.
+    fn check_unconfirmed_expiries(&self) -> CheckResult {
+        let is_unconfirmed = |observation: &Observation| {
+            let state = match &observation.answer {
+                Answer::Leg { state, .. } | Answer::Offer { state, .. } => state,
+                Answer::Key(record) => &record.state,
+                _ => return false,
+            };
+            ExpiryTimes::new(observation.log_time, self.time_jump).classify_offer(state)
+                == Expiry::Unconfirmed
+        };
+        let Some(index) = self.offers.iter().position(is_unconfirmed) else { return Ok(()) };
+        let leg_index = matches!(self.write.request.operation, Operation::Propose(_)).then_some(index as u8);
+        Err(Decision::Refuse(Refusal::ExpiryUnconfirmed { leg_index }).into())
     }
 
     fn check_id(&self) -> CheckResult {
@@ -205,7 +236,7 @@ impl WriteDecider<'_> {
         else {
             return Ok(());
         };
-        // Only the leader knows whether a recovery can still revive an attempt from before the expiry.
+        // The log time can go back, so the leader logs the expiry before a rejection depends on it.
         let is_due = state.is_open() && state.is_due_to_expire(observation.log_time);
         let is_final = proposal.dry_run || !is_due && state.is_rejection_permanent(&operation, &cause);
         if !is_final || !self.is_current_cause(&cause) {

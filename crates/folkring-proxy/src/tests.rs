@@ -56,7 +56,14 @@ fn certify_operation(id: &str, operation: Operation) -> (PreparedWrite, Transact
     let durability = &Durability { stable_revision: Revision(9), ..Default::default() };
     Certifier::new(64, Revision(9)).certify_batch(
         &encoder.candidates.take_bytes(),
-        &Conditions { log_time: 0, id_horizon: 0, fill_horizon: 0, slot_owners, shard_refusals, durability },
+        &Conditions {
+            times: folkring_wire::map::ExpiryTimes::new(0, None),
+            id_horizon: 0,
+            fill_horizon: 0,
+            slot_owners,
+            shard_refusals,
+            durability,
+        },
         &mut Output { transactions: &mut log, verdicts: &mut verdicts, shard_revisions: &mut [Revision(0)] },
     );
     let effect = decode_verdicts(&verdicts.into_bytes()).find_map(|verdict| match verdict {
@@ -133,7 +140,7 @@ fn log_restores_the_digest_and_the_effect_that_the_proxy_has() {
 
 #[test]
 fn stale_rejection_needs_an_id_check_as_new_as_the_conflicting_write() {
-    let decide = |id_revision| decide_next_step(&build_request(id_revision, 8, 9), Revision(9));
+    let decide = |id_revision| decide_next_step(&build_request(id_revision, 8, 9), Revision(9), None);
     assert!(matches!(decide(7), Decision::CertifyRejection { is_permanent: true, .. }));
     assert!(matches!(decide(8), Decision::Respond(Response::Write(WriteResult::Rejected(_)))));
 }
@@ -142,16 +149,16 @@ fn stale_rejection_needs_an_id_check_as_new_as_the_conflicting_write() {
 fn lagging_replica_never_causes_a_rejection() {
     let mut request = build_request(9, 3, 4);
     assert!(matches!(
-        decide_next_step(&request, Revision(9)),
+        decide_next_step(&request, Revision(9), None),
         Decision::Revalidate { min_revision: Revision(5) }
     ));
-    assert!(matches!(decide_next_step(&request, Revision(4)), Decision::ReadRevision));
+    assert!(matches!(decide_next_step(&request, Revision(4), None), Decision::ReadRevision));
     request.read_revision = Some(Revision(4));
     assert!(matches!(
-        decide_next_step(&request, Revision(4)),
+        decide_next_step(&request, Revision(4), None),
         Decision::Refuse(Refusal::FutureVersion { .. })
     ));
-    assert!(matches!(decide_next_step(&build_request(9, 5, 5), Revision(9)), Decision::Certify));
+    assert!(matches!(decide_next_step(&build_request(9, 5, 5), Revision(9), None), Decision::Certify));
 }
 
 #[test]
@@ -168,7 +175,7 @@ fn reason_that_an_edit_can_remove_needs_a_state_from_after_the_arrival() {
         {
             proposal.legs.iter_mut().zip(quantities).for_each(|(leg, quantity)| leg.quantity = quantity);
         }
-        match decide_next_step(&request, Revision(9)) {
+        match decide_next_step(&request, Revision(9), None) {
             Decision::Certify => assert!(is_certified, "{quantities:?}"),
             Decision::ReadRevision => assert!(!is_certified, "{quantities:?}"),
             _ => panic!(
@@ -177,7 +184,7 @@ fn reason_that_an_edit_can_remove_needs_a_state_from_after_the_arrival() {
         }
         request.read_revision = Some(Revision(9));
         assert!(matches!(
-            decide_next_step(&request, Revision(9)),
+            decide_next_step(&request, Revision(9), None),
             Decision::Respond(Response::Write(WriteResult::Rejected(rejection))) if rejection.reason() == expected_reason
         ));
     }

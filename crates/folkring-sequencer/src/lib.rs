@@ -360,6 +360,9 @@ impl RoleMachine for Sequencer {
             self.publication.poll_follower(context, &mut self.consensus);
         }
         self.consensus.send_paced_appends(context);
+        // The cluster's metrics add up the values of all sequencers.
+        let jump = self.consensus.applied().map.extension.time_jump.filter(|_| self.consensus.is_leader());
+        context.set_gauge("sequencer_unconfirmed_time_jump_s", jump.map_or(0, |jump| jump.size_ms() / 1_000));
         context.set_gauge(COMMIT_INDEX_GAUGE, self.consensus.applied().index());
         self.consensus.log_mut().start_write(context);
         self.consensus.log_mut().poll_retention(context);

@@ -9,17 +9,18 @@
 //!   instant does not wait behind it.
 //! - One replica sends. Another one does so only after the earliest due offer has stayed open for a while.
 
-mod rewound;
+mod after_jump;
 
 use std::collections::VecDeque;
 
 use folkring_book::{OfferId, UnixMillis};
 use folkring_role::Context;
 use folkring_shard_state::state::ShardState;
+use folkring_wire::map::ExpiryTimes;
 use folkring_wire::{Instant, Message};
 use rustc_hash::FxHashSet;
 
-use self::rewound::RewoundExpiryScan;
+use self::after_jump::AfterJumpScan;
 
 /// In `shard_tick`s: the delay between two replicas, and before a replica repeats a notice.
 const RETRY_TICK_COUNT: u32 = 3;
@@ -36,7 +37,7 @@ const MAX_OUTSTANDING_OFFER_COUNT: usize = 8 * MAX_NOTICE_OFFER_COUNT;
 /// After a timeout all three replicas repeat their notices, which must not add to the load that caused it.
 const STALLED_WINDOW_DIVISOR: usize = 8;
 
-type Expiry = (UnixMillis, OfferId);
+type ExpiryKey = (UnixMillis, OfferId);
 
 #[derive(Debug, Default)]
 pub struct ExpiryNotifier {
@@ -45,16 +46,16 @@ pub struct ExpiryNotifier {
     /// extrapolated from then on.
     last_entry: (u64, Instant),
     /// The earliest due offer, and the time at which this replica takes over if it is still open.
-    watched: Option<(Expiry, Instant)>,
+    watched: Option<(ExpiryKey, Instant)>,
     sends_until: Instant,
     rate_limiter: RateLimiter,
     /// Reported offers, oldest first, with the time after which each is reported again.
-    outstanding: VecDeque<(Expiry, Instant)>,
-    outstanding_expiries: FxHashSet<Expiry>,
+    outstanding: VecDeque<(ExpiryKey, Instant)>,
+    outstanding_expiries: FxHashSet<ExpiryKey>,
     /// No reported offer has closed since the last timeout.
     is_stalled: bool,
     target_index: usize,
-    rewound_scan: RewoundExpiryScan,
+    after_jump_scan: AfterJumpScan,
 }
 
 /// A token bucket of offers.
@@ -95,13 +96,17 @@ fn find_tick_start(context: &Context, tick_count: u32) -> Instant {
 }
 
 /// Omits the slots that are being copied here. The leader refuses a whole notice if the owner of one offer has no majority.
-fn list_owned_expiries(state: &ShardState, due_time: UnixMillis) -> impl DoubleEndedIterator<Item = Expiry> {
-    state.offers.list_due_expiries(due_time).filter(|expiry| state.slots().owned.contains(expiry.1.slot()))
+fn list_owned_expiries<'a>(
+    state: &'a ShardState,
+    due_time: UnixMillis,
+    scan: &'a AfterJumpScan,
+) -> impl DoubleEndedIterator<Item = ExpiryKey> + 'a {
+    let keys = state.offers.list_due_expiries(due_time).chain(scan.due_keys.iter().copied());
+    keys.filter(|expiry| state.slots().owned.contains(expiry.1.slot()))
 }
 
 impl ExpiryNotifier {
     pub fn poll(&mut self, context: &mut Context, state: &ShardState) {
-        self.rewound_scan.poll(context, state);
         if self.last_entry.0 != state.position().index {
             self.last_entry = (state.position().index, context.now);
         }
@@ -110,9 +115,12 @@ impl ExpiryNotifier {
         {
             return;
         }
-        let due_time =
+        let log_time =
             state.metadata.log_time + context.now.duration_since(self.last_entry.1).as_millis() as u64;
-        let earliest_due = list_owned_expiries(state, due_time).next();
+        let times = ExpiryTimes::new(log_time, context.map().extension.time_jump);
+        self.after_jump_scan.run_step(context, state, &times);
+        let due_time = times.confirmed_time;
+        let earliest_due = list_owned_expiries(state, due_time, &self.after_jump_scan).next();
         let has_backlog =
             self.update_sender(context, earliest_due) && self.send_notice(context, state, due_time);
         let interval = context.settings.shard_tick() / if has_backlog { BACKLOG_NOTICE_COUNT } else { 1 };
@@ -121,7 +129,7 @@ impl ExpiryNotifier {
     }
 
     /// Returns whether this replica should send notices now.
-    fn update_sender(&mut self, context: &Context, earliest_due: Option<Expiry>) -> bool {
+    fn update_sender(&mut self, context: &Context, earliest_due: Option<ExpiryKey>) -> bool {
         let Some(earliest_due) = earliest_due else { return false };
         let mut shards = context.map().shards.iter();
         let rank =
@@ -143,10 +151,11 @@ impl ExpiryNotifier {
         let limit = (window.saturating_sub(self.outstanding.len()))
             .min(self.rate_limiter.available_count)
             .min(MAX_NOTICE_OFFER_COUNT.min(context.settings.shard_step_count));
-        let (mut due, mut offer_ids) = (list_owned_expiries(state, due_time), Vec::new());
+        let (mut due, mut offer_ids) =
+            (list_owned_expiries(state, due_time, &self.after_jump_scan), Vec::new());
         let retry_at = find_tick_start(context, RETRY_TICK_COUNT);
         while offer_ids.len() < limit {
-            let is_unreported = |expiry: &Expiry| self.outstanding_expiries.insert(*expiry);
+            let is_unreported = |expiry: &ExpiryKey| self.outstanding_expiries.insert(*expiry);
             let next = if offer_ids.len() < limit.div_ceil(2) {
                 due.find(is_unreported)
             } else {
@@ -168,7 +177,7 @@ impl ExpiryNotifier {
 
     /// Removes the offers that have closed. After a timeout it removes all, and selects the next proxy.
     fn update_outstanding(&mut self, context: &mut Context, state: &ShardState) {
-        let is_open = |expiry: Expiry| state.offers.list_expiries(expiry).next() == Some(expiry);
+        let is_open = |expiry: ExpiryKey| state.offers.list_expiries(expiry).next() == Some(expiry);
         while let Some((expiry, _)) = self.outstanding.pop_front_if(|(expiry, _)| !is_open(*expiry)) {
             self.outstanding_expiries.remove(&expiry);
             self.is_stalled = false;

@@ -64,6 +64,8 @@ pub enum FaultKind {
     BulkExpiry,
     /// No request reaches the history archive.
     ArchiveOutage,
+    /// The sequencers restart while all wall clocks are wrong by the same offset for a short time.
+    ClockStart,
 }
 
 #[derive(Debug)]
@@ -176,10 +178,17 @@ impl FaultInjector {
                 trace!(cluster, "fault: clock of machine {machine_id} has offset {offset_ms} ms");
                 cluster.clock_offsets_ms.insert(machine_id, offset_ms);
             }
-            FaultKind::ClockStep => {
+            FaultKind::ClockStep | FaultKind::ClockStart => {
                 let offset_ms = generate_clock_offset_ms(cluster);
                 cluster.step_all_clocks(offset_ms);
-                self.repairs.schedule_event(repair_time, Repair::Clocks);
+                if kind == FaultKind::ClockStep {
+                    return self.repairs.schedule_event(repair_time, Repair::Clocks);
+                }
+                for node_id in cluster.list_nodes(Role::Sequencer) {
+                    self.inject_node_fault(cluster, FaultKind::Crash, node_id, cluster.now);
+                }
+                // An election takes most of this time.
+                self.repairs.schedule_event(repair_time + 2 * SECOND, Repair::Clocks);
             }
             FaultKind::Contention => {
                 let (machine_id, percent) = (select_machine(cluster), cluster.random.random_range(1..60));

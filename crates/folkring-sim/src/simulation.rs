@@ -227,6 +227,13 @@ impl Simulation {
                 states.map(|state| (state.result.clone(), state.request.clone())).collect();
             first_index = self.clients.requests.len();
             for (result, request) in unresolved {
+                let is_expiry_unconfirmed = matches!(
+                    result,
+                    Some(WriteResult::Refused(folkring_book::Refusal::ExpiryUnconfirmed { .. }))
+                );
+                if is_repetition && is_expiry_unconfirmed && self.cluster.may_have_time_jump() {
+                    continue;
+                }
                 assert!(!is_repetition, "a write returned {result:?} after recovery\n{request:?}");
                 self.submit_write(&request, None);
                 self.run_for(100);

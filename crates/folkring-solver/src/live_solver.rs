@@ -18,6 +18,8 @@ pub const MIN_ROUND_DURATION: Duration = Duration::from_micros(500);
 pub(crate) const MAX_ROUND_DURATION: Duration = Duration::from_millis(250);
 /// How long an offer that caused a rejection stays reserved, so that the feed can deliver its change.
 pub(crate) const REJECTION_BACKOFF: Duration = Duration::from_millis(100);
+/// How long an offer with an unconfirmed expiry stays reserved before it is tried again.
+const UNCONFIRMED_EXPIRY_BACKOFF: Duration = Duration::from_secs(30);
 
 /// What became of a found loop.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +28,10 @@ pub enum LoopOutcome {
     /// It was rejected or not proposed. `leg_index` names the leg that caused a rejection.
     NotCleared {
         leg_index: Option<u32>,
+    },
+    /// It was refused with `EXPIRY_UNCONFIRMED`, which can last for an hour. The search continues without that leg's offer.
+    ExpiryUnconfirmed {
+        leg_index: u32,
     },
 }
 
@@ -45,12 +51,21 @@ pub(crate) struct LiveSolver {
     /// Cleared loops that the replica has yet to show.
     cleared: BTreeMap<Revision, Vec<OfferId>>,
     rejected: VecDeque<(Instant, OfferId)>,
+    /// Unlike `rejected`, these do not keep the solver from being idle.
+    unconfirmed: VecDeque<(Instant, OfferId)>,
 }
 
 impl LiveSolver {
     pub fn new(start_revision: Revision) -> Self {
         let solver = Solver::new(Default::default(), 0);
-        Self { solver, has_book: false, start_revision, cleared: BTreeMap::new(), rejected: VecDeque::new() }
+        Self {
+            solver,
+            has_book: false,
+            start_revision,
+            cleared: BTreeMap::new(),
+            rejected: VecDeque::new(),
+            unconfirmed: VecDeque::new(),
+        }
     }
 
     pub fn apply_update(&mut self, update: BookUpdate) {
@@ -84,15 +99,18 @@ impl LiveSolver {
     }
 
     pub fn record_outcome(&mut self, offer_ids: Vec<OfferId>, outcome: LoopOutcome) {
-        let leg_index = match outcome {
+        let (leg_index, queue, backoff) = match outcome {
             LoopOutcome::Cleared(revision) => {
                 return self.cleared.entry(revision).or_default().extend(offer_ids);
             }
-            LoopOutcome::NotCleared { leg_index } => leg_index,
+            LoopOutcome::NotCleared { leg_index } => (leg_index, &mut self.rejected, REJECTION_BACKOFF),
+            LoopOutcome::ExpiryUnconfirmed { leg_index } => {
+                (Some(leg_index), &mut self.unconfirmed, UNCONFIRMED_EXPIRY_BACKOFF)
+            }
         };
         for (index, offer_id) in (0..).zip(offer_ids) {
             if leg_index.is_none_or(|leg_index| leg_index == index) {
-                self.rejected.push_back((Instant::now() + REJECTION_BACKOFF, offer_id));
+                queue.push_back((Instant::now() + backoff, offer_id));
             } else {
                 self.solver.release_offer(offer_id);
             }
@@ -108,10 +126,10 @@ impl LiveSolver {
             // The remainder of a seed that had one loop is likely to have another.
             offer_ids.last().inspect(|&&seed_id| self.solver.prioritize_offer(seed_id));
         }
-        while let Some((_, offer_id)) =
-            self.rejected.pop_front_if(|(deadline, _)| *deadline <= Instant::now())
-        {
-            self.solver.release_offer(offer_id);
+        for queue in [&mut self.rejected, &mut self.unconfirmed] {
+            while let Some((_, offer_id)) = queue.pop_front_if(|(deadline, _)| *deadline <= Instant::now()) {
+                self.solver.release_offer(offer_id);
+            }
         }
     }
 }

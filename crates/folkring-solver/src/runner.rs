@@ -202,7 +202,9 @@ impl Runner {
         stop: StopCondition,
     ) -> Result<()> {
         let is_denied = matches!(result.reason(), Reason::Unauthenticated | Reason::PermissionDenied);
-        let has_timed_out = matches!(result.outcome(), Outcome::Refused | Outcome::Unknown);
+        let unconfirmed_leg_index = result.leg_index.filter(|_| result.reason() == Reason::ExpiryUnconfirmed);
+        let has_timed_out = matches!(result.outcome(), Outcome::Refused | Outcome::Unknown)
+            && unconfirmed_leg_index.is_none();
         if is_denied || (has_timed_out && stop == StopCondition::Idle) {
             return Err(Error::new(result.reason(), result.message));
         }
@@ -215,7 +217,10 @@ impl Runner {
             if is_known {
                 *self.report.reason_counts.entry(result.reason().as_str_name()).or_default() += 1;
             }
-            LoopOutcome::NotCleared { leg_index: result.leg_index }
+            match unconfirmed_leg_index {
+                Some(leg_index) => LoopOutcome::ExpiryUnconfirmed { leg_index },
+                None => LoopOutcome::NotCleared { leg_index: result.leg_index },
+            }
         };
         self.live.record_outcome(legs.iter().map(|leg| leg.offer_id).collect(), outcome);
         self.report.proposal_count += 1;

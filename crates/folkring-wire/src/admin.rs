@@ -51,6 +51,8 @@ pub enum AdminCommand {
         last_slot: Slot,
         shard_id: ShardId,
     },
+    /// Accepts a forward jump of the clocks at once.
+    ConfirmTime,
 }
 
 impl AdminCommand {

@@ -5,6 +5,7 @@ mod layout;
 mod revocation;
 mod role;
 mod time_floors;
+mod time_jump;
 mod time_rewinds;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ pub use self::layout::{Layout, Load, Plan};
 pub use self::revocation::{Authorization, Revocations, TokenIdentity, compute_fingerprint};
 pub use self::role::{RelayTier, Role};
 pub use self::time_floors::TimeFloors;
+pub use self::time_jump::{Expiry, ExpiryTimes, JumpKind, TimeJump};
 pub use self::time_rewinds::{TimeRewind, TimeRewinds};
 
 define_id! { MachineId(u32) }

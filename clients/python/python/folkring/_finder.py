@@ -24,6 +24,7 @@ class _LoopReservations:
             [leg.offer_id for leg in legs],
             result.revision if result and is_cleared else None,
             result.leg_index if result else None,
+            result is not None and result.reason == "EXPIRY_UNCONFIRMED",
         )
 
 

@@ -54,7 +54,11 @@ class Finder:
         self, max_count: int, timeout_s: float, until_idle: bool
     ) -> Call[list[list[tuple[int, int, int, int]]]]: ...
     def release_loop(
-        self, offer_ids: list[int], cleared_revision: int | None, leg_index: int | None
+        self,
+        offer_ids: list[int],
+        cleared_revision: int | None,
+        leg_index: int | None,
+        is_expiry_unconfirmed: bool,
     ) -> None: ...
 
 class ChangeFeed:

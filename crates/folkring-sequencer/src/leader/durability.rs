@@ -185,11 +185,6 @@ impl DurabilityTracker {
         self.has_shard_majority(|report| report.map_version >= Some(map_version))
     }
 
-    /// Whether a majority of the replicas of any shard has synced the log up to `index`.
-    pub fn is_index_durable(&self, index: u64) -> bool {
-        self.has_shard_majority(|report| report.durable_index >= index)
-    }
-
     fn has_shard_majority(&self, predicate: impl Fn(&DurableReport) -> bool) -> bool {
         self.map.shards.iter().any(|shard| {
             let reports = shard.replicas.iter().filter_map(|replica| self.reports.get(replica));

@@ -64,6 +64,14 @@ impl Leader {
     pub(super) fn run_maintenance(&mut self, context: &mut Context, consensus: &mut Consensus) {
         let is_check_due =
             self.maintenance.check_pacer.poll_periodic(context, context.settings.health_interval() / 8);
+        let is_time_confirmed =
+            self.maintenance.commands.iter().any(|(.., command)| *command == AdminCommand::ConfirmTime);
+        if (is_check_due || is_time_confirmed || self.clock.is_change_pending)
+            && consensus.applied().index() >= self.maintenance.change_index
+            && let Some(map) = self.change_log_time(context, consensus, is_time_confirmed)
+        {
+            self.maintenance.change_index = self.propose_entry(context, consensus, build_map_header(map));
+        }
         if is_check_due {
             self.durability.update_fences(context, consensus.applied());
             self.propose_periodic_entry(context, consensus);
@@ -75,8 +83,6 @@ impl Leader {
         self.send_due_replies(context);
         let header = if !self.maintenance.commands.is_empty() {
             Some(self.execute_commands(context, &consensus.applied().map))
-        } else if is_check_due && let Some(map) = self.rewind_log_time(context, consensus) {
-            Some(build_map_header(map))
         } else if is_check_due {
             self.start_controller_run(context, consensus);
             plan_membership(context, consensus, &self.health)
@@ -129,7 +135,7 @@ impl Leader {
     fn execute_commands(&mut self, context: &Context, map: &ClusterMap) -> EntryHeader {
         // This time deletes revocations, so like the id horizon it must not follow a jump of the clocks.
         let horizon_time = self.horizons.id.time.saturating_add(context.settings.id_retention_ms);
-        let now = self.log_time.min(context.wall_clock).min(horizon_time);
+        let now = self.clock.get_log_time().min(context.wall_clock).min(horizon_time);
         let mut next = map.clone();
         let commands = self.maintenance.commands.drain(..);
         let results: Vec<_> = commands

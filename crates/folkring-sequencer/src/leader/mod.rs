@@ -3,11 +3,12 @@
 mod dependencies;
 pub(crate) mod durability;
 mod hints;
-mod log_time;
+mod horizons;
+pub(crate) mod log_time;
 pub mod maintenance;
 mod verdicts;
 
-use folkring_book::{Refusal, Revision, UnixMillis};
+use folkring_book::{Refusal, Revision};
 use folkring_certifier::{Certifier, Conditions, Output, compute_window_entry_count};
 use folkring_consensus::Consensus;
 use folkring_controller::health::HealthTable;
@@ -20,12 +21,13 @@ use folkring_wire::credit::Demand;
 use folkring_wire::map::LogSource;
 use folkring_wire::sequencer::entry::EntryHeader;
 use folkring_wire::validation::BatchName;
-use folkring_wire::{Instant, Message, NodeId, Role};
+use folkring_wire::{Message, NodeId, Role};
 
 use self::dependencies::DependencyCopier;
 use self::durability::DurabilityTracker;
 use self::hints::HintWriter;
-use self::log_time::Horizons;
+use self::horizons::Horizons;
+use self::log_time::LogClock;
 use self::maintenance::Maintenance;
 use self::verdicts::{DuplicateFilter, PendingVerdicts, VerdictQueue};
 
@@ -48,18 +50,12 @@ pub(crate) struct Leader {
     maintenance: Maintenance,
     /// The transactions of the next entry, and the time at which they were certified.
     transactions: TransactionWriter,
-    log_time: UnixMillis,
-    /// [`Context::boot_clock`] when `log_time` was current.
-    log_time_read_at: Instant,
-    /// Since when the clocks of a majority have been behind `log_time`.
-    clocks_behind_since: Option<Instant>,
+    clock: LogClock,
     horizons: Horizons,
     entry_barrier: TickBarrier,
     tick_controller: TickController,
     credits: CreditController,
     replica_lag: ReplicaLagMeter,
-    /// The index and the time of the entry that will advance the certifier's `stable_time`.
-    pending_stable_time: Option<(u64, UnixMillis)>,
 }
 
 impl Leader {
@@ -76,11 +72,9 @@ impl Leader {
             }
         }
         certifier.start_at(state.position.revision);
-        certifier.stable_time = None;
         if !state.map.slot_moves.is_empty() {
             certifier.move_start_revision = state.position.revision;
         }
-        certifier.time_rewinds = state.map.extension.time_rewinds.clone();
         certifier.time_floors = state.map.extension.time_floors.clone();
         let mut durability = DurabilityTracker::default();
         durability.update_map(context, state);
@@ -96,15 +90,12 @@ impl Leader {
             verdicts: VerdictQueue::default(),
             maintenance: Maintenance::default(),
             transactions: TransactionWriter::default(),
-            log_time: state.log_time,
-            log_time_read_at: consensus.estimate_log_time_instant(context),
-            clocks_behind_since: None,
+            clock: LogClock::new(context, consensus),
             horizons: Horizons::new(context, state),
             entry_barrier: TickBarrier::default(),
             tick_controller: TickController::default(),
             credits: CreditController::new(context.now),
             replica_lag: ReplicaLagMeter::default(),
-            pending_stable_time: None,
         }
     }
 
@@ -187,7 +178,7 @@ impl Leader {
                 .collect::<Vec<_>>()
         });
         let conditions = Conditions {
-            log_time: self.log_time,
+            times: self.clock.get_expiry_times(),
             id_horizon: self.horizons.id.time,
             fill_horizon: self.horizons.fill.time,
             slot_owners: &state.map.slot_owners,
@@ -202,7 +193,7 @@ impl Leader {
             shard_revisions: &mut shard_revisions,
         };
         let is_proven = positions.iter().all(|&position| consensus.log().positions().contains(position));
-        let (candidate_count, revalidation_count) = if is_proven {
+        let (candidate_count, revalidation_count) = if is_proven && !self.clock.is_change_pending {
             self.certifier.certify_batch(candidates, &conditions, &mut output)
         } else {
             context.count_event("sequencer_unproven_validations");
@@ -220,7 +211,7 @@ impl Leader {
             shard_revisions,
             map_version: state.map.version,
             entry_index: consensus.log().get_last_index() + 1,
-            log_time: self.log_time,
+            log_time: self.clock.get_log_time(),
             queued_at: context.now,
             arrived_at: context.now,
             proposed_at: context.now,
@@ -244,8 +235,7 @@ impl Leader {
     /// All batches of one entry are certified at the same time.
     fn advance_log_time(&mut self, context: &Context, consensus: &Consensus) {
         if !self.verdicts.needs_entry(consensus.log().get_last_index() + 1) {
-            let read_at = std::mem::replace(&mut self.log_time_read_at, context.boot_clock);
-            self.log_time = consensus.compute_next_time(context, self.log_time, read_at);
+            self.clock.advance_time(context, consensus, self.certifier.revision());
         }
     }
 
@@ -261,8 +251,11 @@ impl Leader {
             self.propose_entry(context, consensus, EntryHeader::default());
         }
         self.advance_log_time(context, consensus);
-        let mut header =
-            EntryHeader { revision: self.certifier.revision(), log_time: self.log_time, ..header };
+        let mut header = EntryHeader {
+            revision: self.certifier.revision(),
+            log_time: self.clock.get_log_time(),
+            ..header
+        };
         let state = consensus.applied();
         assert_eq!(state.term, self.term, "the last committed entry must have this leader's term");
         assert!(
@@ -313,7 +306,6 @@ impl Leader {
             }
             self.run_maintenance(context, consensus);
         }
-        self.advance_stable_time(context, consensus);
         if let Some(latency) =
             self.verdicts.release_verdicts(context, consensus, &self.durability, self.credits.grant())
         {

@@ -187,6 +187,9 @@ impl Clients {
             return;
         };
         match result {
+            WriteResult::Refused(folkring_book::Refusal::ExpiryUnconfirmed { .. }) => {
+                self.fail_attempt(cluster, origin, AttemptFailure::Denied, result)
+            }
             WriteResult::Refused(_) => self.fail_attempt(cluster, origin, AttemptFailure::Refused, result),
             WriteResult::Unknown(UnknownCause::Timeout) => {
                 self.fail_attempt(cluster, origin, AttemptFailure::Unknown, result)

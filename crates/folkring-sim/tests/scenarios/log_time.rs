@@ -1,11 +1,12 @@
 //! The time of log entries, by which offers expire.
 
+mod jumps;
 mod mass_expiry;
 mod slow_clocks;
 
 use folkring_book::{
-    Effect, MemberId, Offer, OfferStatus, OfferTerms, Operation, RejectionReason, UnknownCause, WriteRequest,
-    WriteResult,
+    Effect, MemberId, Offer, OfferStatus, OfferTerms, Operation, Refusal, RejectionReason, UnknownCause,
+    WriteRequest, WriteResult,
 };
 use folkring_protocol::Message;
 use folkring_protocol::admin::AdminCommand;
@@ -23,8 +24,12 @@ fn post_expiring_offer(fixture: &mut Fixture, lifetime_ms: u64) -> Offer {
 }
 
 fn post_offer_until(fixture: &mut Fixture, expires_at: u64) -> Offer {
-    let expires_at = Some(expires_at);
-    let terms = OfferTerms { expires_at, ..Workload::create_terms(MemberId(999), 1) };
+    post_quantity_until(fixture, 1, expires_at)
+}
+
+fn post_quantity_until(fixture: &mut Fixture, quantity: u64, expires_at: u64) -> Offer {
+    let terms =
+        OfferTerms { expires_at: Some(expires_at), ..Workload::create_terms(MemberId(999), quantity) };
     match fixture.commit_operation(Operation::Post(terms)) {
         Effect::Offer(offer) => offer,
         effect => panic!("a post returned {effect:?}"),
@@ -50,13 +55,37 @@ fn commit_timed_post(fixture: &mut Fixture) -> WriteRequest {
     request
 }
 
-fn count_clock_problems(fixture: &mut Fixture) -> usize {
+fn count_problems(fixture: &mut Fixture, text: &str) -> usize {
     match fixture.execute_read(ReadRequest::ClusterStatus, None) {
         Ok(ReadResponse::ClusterStatus(status)) => {
-            status.problems.iter().filter(|problem| problem.contains("the clock of machine")).count()
+            status.problems.iter().filter(|problem| problem.contains(text)).count()
         }
         result => panic!("the status request returned {result:?}"),
     }
+}
+
+fn count_clock_problems(fixture: &mut Fixture) -> usize {
+    count_problems(fixture, "the clock of machine")
+}
+
+fn confirm_time(fixture: &mut Fixture) {
+    fixture.cluster.accept_clock_offset();
+    fixture.execute_read(ReadRequest::Admin(AdminCommand::ConfirmTime), None).unwrap();
+}
+
+/// The result of the first attempt to fill one unit of `offer`.
+fn attempt_fill(fixture: &mut Fixture, &Offer { member_id, offer_id, .. }: &Offer) -> WriteResult {
+    let fill = fixture.workload.create_request(Operation::Fill { member_id, offer_id, quantity: 1 });
+    fixture.execute_write(&fill, None)
+}
+
+#[track_caller]
+fn assert_expiry_unconfirmed(fixture: &mut Fixture, offer: &Offer) {
+    assert_eq!(
+        attempt_fill(fixture, offer),
+        WriteResult::Refused(Refusal::ExpiryUnconfirmed { leg_index: None })
+    );
+    assert_eq!(get_offer_status(fixture, offer), OfferStatus::Open);
 }
 
 fn restart_with_clock_offset(fixture: &mut Fixture, offset_ms: i64) {
@@ -174,6 +203,7 @@ fn id_horizon_that_is_a_year_ahead_recovers_and_no_deleted_id_is_executed_again(
 fn log_time_returns_to_corrected_clocks_and_reopens_no_offer() {
     run_scenario(|fixture| {
         restart_with_clock_offset(fixture, YEAR_MS);
+        confirm_time(fixture);
         fixture.intercept_messages(MessageFate::Drop, |envelope| {
             matches!(envelope.message, Message::ExpiryDue(_))
         });
@@ -181,36 +211,38 @@ fn log_time_returns_to_corrected_clocks_and_reopens_no_offer() {
         let Offer { member_id, offer_id, .. } = due_offer;
         let fill = fixture.workload.create_request(Operation::Fill { member_id, offer_id, quantity: 1 });
         assert_eq!(expect_rejection(fixture.execute_write(&fill, None)), RejectionReason::OfferClosed);
+        assert_eq!(get_offer_status(fixture, &due_offer), OfferStatus::Expired);
         fixture.cluster.step_all_clocks(0);
         fixture.run_for(3 * SECOND);
         assert_eq!(count_clock_problems(fixture), 3);
 
         fixture.run_for(60 * SECOND);
-        assert_eq!(
-            (get_offer_status(fixture, &due_offer), count_clock_problems(fixture)),
-            (OfferStatus::Open, 0)
-        );
+        assert_eq!(count_clock_problems(fixture), 0);
         assert_eq!(expect_rejection(fixture.execute_write(&fill, None)), RejectionReason::OfferClosed);
         fixture.change_leader();
         assert_eq!(expect_rejection(fixture.execute_write(&fill, None)), RejectionReason::OfferClosed);
         let new_offer = post_expiring_offer(fixture, 30 * DAY_MS);
         fixture.cluster.clear_faults();
         fixture.run_for(3 * SECOND);
-        let statuses = [&due_offer, &new_offer].map(|offer| get_offer_status(fixture, offer));
-        assert_eq!(statuses, [OfferStatus::Expired, OfferStatus::Open]);
+        assert_eq!(get_offer_status(fixture, &new_offer), OfferStatus::Open);
     });
 }
 
 #[test]
 fn offer_that_is_posted_just_after_the_clocks_are_corrected_expires_on_time() {
     run_scenario(|fixture| {
-        restart_with_clock_offset(fixture, YEAR_MS);
-        fixture.cluster.step_all_clocks(0);
-        fixture.run_for(SECOND / 2);
-        let offer = post_expiring_offer(fixture, 5_000);
-        for expected in [OfferStatus::Open, OfferStatus::Expired] {
-            fixture.run_for(4 * SECOND);
-            assert_eq!(get_offer_status(fixture, &offer), expected);
+        for is_confirmed in [false, true] {
+            restart_with_clock_offset(fixture, YEAR_MS);
+            if is_confirmed {
+                confirm_time(fixture);
+            }
+            fixture.cluster.step_all_clocks(0);
+            fixture.run_for(SECOND / 2);
+            let offer = post_expiring_offer(fixture, 5_000);
+            for expected in [OfferStatus::Open, OfferStatus::Expired] {
+                fixture.run_for(4 * SECOND);
+                assert_eq!(get_offer_status(fixture, &offer), expected);
+            }
         }
     });
 }
@@ -313,42 +345,6 @@ fn log_time_is_set_back_below_the_fill_horizon_and_no_new_fill_expires_early() {
             },
         );
     }
-}
-
-#[test]
-#[should_panic(expected = "the offer expired 30 days early")]
-fn known_issue_sequencers_that_start_with_fast_clocks_expire_an_offer() {
-    run_scenario(|fixture| {
-        let offer = post_expiring_offer(fixture, 30 * DAY_MS);
-        restart_with_clock_offset(fixture, YEAR_MS);
-        fixture.cluster.step_all_clocks(0);
-        fixture.run_for(SECOND);
-        assert_eq!(get_offer_status(fixture, &offer), OfferStatus::Open, "the offer expired 30 days early");
-    });
-}
-
-/// The sequencers read the same clocks as after a backward step that lasted for a minute and was then corrected.
-#[test]
-#[should_panic(expected = "the step expired the offer")]
-fn known_issue_sequencers_that_started_with_fast_clocks_accept_a_later_step_to_that_time() {
-    run_scenario(|fixture| {
-        restart_with_clock_offset(fixture, YEAR_MS);
-        fixture.cluster.step_all_clocks(0);
-        fixture.run_for(63 * SECOND);
-        assert_eq!(count_clock_problems(fixture), 0);
-        assert_short_step_expires_no_offer(fixture);
-    });
-}
-
-/// The sequencers read the same log and clocks as after a start with slow clocks that were then corrected.
-#[test]
-#[should_panic(expected = "the step expired the offer")]
-fn known_issue_sequencers_that_started_on_a_fast_log_time_accept_a_later_step_to_that_time() {
-    run_scenario(|fixture| {
-        restart_with_clock_offset(fixture, YEAR_MS);
-        restart_with_clock_offset(fixture, 0);
-        assert_short_step_expires_no_offer(fixture);
-    });
 }
 
 #[test]

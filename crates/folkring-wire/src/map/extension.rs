@@ -21,6 +21,9 @@ pub struct MapExtension {
     /// Stored after the fields of format 3.
     #[serde(skip)]
     pub time_floors: super::TimeFloors,
+    /// Stored after the fields of format 4.
+    #[serde(skip)]
+    pub time_jump: Option<super::TimeJump>,
 }
 
 /// To change a released layout, freeze its variant's type and append another variant.
@@ -31,12 +34,15 @@ enum StoredExtension<'a> {
     Format2WithPendingGrowth,
     Format3(Cow<'a, MapExtension>),
     Format4(Cow<'a, MapExtension>, Cow<'a, super::TimeFloors>),
+    Format5(Cow<'a, MapExtension>, Cow<'a, super::TimeFloors>, super::TimeJump),
 }
 
 pub(super) fn serialize<S: Serializer>(extension: &MapExtension, serializer: S) -> Result<S::Ok, S::Error> {
-    let stored = match extension.time_floors.iter().len() {
-        0 => StoredExtension::Format3(Cow::Borrowed(extension)),
-        _ => StoredExtension::Format4(Cow::Borrowed(extension), Cow::Borrowed(&extension.time_floors)),
+    let (base, time_floors) = (Cow::Borrowed(extension), Cow::Borrowed(&extension.time_floors));
+    let stored = match extension.time_jump {
+        Some(time_jump) => StoredExtension::Format5(base, time_floors, time_jump),
+        None if time_floors.iter().len() > 0 => StoredExtension::Format4(base, time_floors),
+        None => StoredExtension::Format3(base),
     };
     stored.serialize(serializer)
 }
@@ -49,6 +55,10 @@ pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
         StoredExtension::Format3(stored) => extension = stored.into_owned(),
         StoredExtension::Format4(stored, time_floors) => {
             extension = MapExtension { time_floors: time_floors.into_owned(), ..stored.into_owned() }
+        }
+        StoredExtension::Format5(stored, time_floors, time_jump) => {
+            let (time_floors, time_jump) = (time_floors.into_owned(), Some(time_jump));
+            extension = MapExtension { time_floors, time_jump, ..stored.into_owned() }
         }
     }
     Ok(extension)

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::membership::Membership;
 use crate::batch::{CommittedBatch, Control, LogGeneration, Position};
 use crate::codec::decode_value;
+use crate::map::ExpiryTimes;
 use crate::report::DurableReport;
 use crate::{ClusterMap, ShardId};
 
@@ -81,6 +82,10 @@ impl AppliedState {
 
     pub fn index(&self) -> u64 {
         self.position.index
+    }
+
+    pub fn get_expiry_times(&self) -> ExpiryTimes {
+        ExpiryTimes::new(self.log_time, self.map.extension.time_jump)
     }
 
     pub fn get_resume_indexes(&self, shard_id: ShardId) -> ResumeIndexes {

@@ -28,5 +28,6 @@ mod role_driver;
 mod stored_cluster;
 mod support;
 mod surviving_disks;
+mod time_jumps;
 mod token_file;
 mod workload;

@@ -3,9 +3,10 @@
 use folkring_book::{Offer, OfferStatus, Operation, RejectionReason, WriteRequest};
 use folkring_sim::{CrashKind, MILLISECOND, SECOND};
 
+use super::jumps::assert_log_time_is_near;
 use super::{
-    DAY_MS, count_member_fills, get_offer_status, post_expiring_offer, post_offer_until,
-    restart_with_clock_offset,
+    DAY_MS, assert_expiry_unconfirmed, attempt_fill, confirm_time, count_member_fills, get_offer_status,
+    post_expiring_offer, post_offer_until, post_quantity_until, restart_with_clock_offset,
 };
 use crate::fixture::{expect_commit, expect_rejection, run_configured_scenario, run_scenario};
 
@@ -113,7 +114,11 @@ fn log_time_resumes_when_clocks_that_were_slow_at_the_start_are_corrected() {
     // The log time stands still, is set back for a post, or is set back after a minute.
     for (has_post, slow_duration_s) in [(false, 20), (true, 20), (false, 65)] {
         run_scenario(|fixture| {
-            let offer = post_expiring_offer(fixture, (slow_duration_s + 20) * 1_000);
+            let offer = post_quantity_until(
+                fixture,
+                2,
+                fixture.cluster.get_true_time() + (slow_duration_s + 20) * 1_000,
+            );
             restart_with_clock_offset(fixture, -(DAY_MS as i64));
             if has_post {
                 post_offer_until(fixture, fixture.cluster.get_true_time() - 60_000);
@@ -121,24 +126,28 @@ fn log_time_resumes_when_clocks_that_were_slow_at_the_start_are_corrected() {
             fixture.run_for(slow_duration_s * SECOND);
             fixture.cluster.step_all_clocks(0);
             let lifetime_ms = offer.expires_at.unwrap() - fixture.cluster.get_true_time();
-            for (duration_ms, expected) in
-                [(lifetime_ms - 1_000, OfferStatus::Open), (2_000, OfferStatus::Expired)]
-            {
-                fixture.run_for(duration_ms * MILLISECOND);
-                assert_eq!(
-                    get_offer_status(fixture, &offer),
-                    expected,
-                    "has_post is {has_post}, slow_duration_s is {slow_duration_s}"
-                );
+            fixture.run_for((lifetime_ms - 1_000) * MILLISECOND);
+            expect_commit(attempt_fill(fixture, &offer));
+            fixture.run_for(2 * SECOND);
+            // The sequencers cannot tell the return from a rewind from a wrong forward step.
+            if has_post || slow_duration_s > 60 {
+                assert_expiry_unconfirmed(fixture, &offer);
+                assert_log_time_is_near(fixture, 0);
+                confirm_time(fixture);
+                fixture.run_for(SECOND);
             }
+            let status = get_offer_status(fixture, &offer);
+            assert_eq!(
+                status,
+                OfferStatus::Expired,
+                "has_post is {has_post}, slow_duration_s is {slow_duration_s}"
+            );
         });
     }
 }
 
-/// The sequencers cannot tell this correction from a wrong forward step.
 #[test]
-#[should_panic(expected = "the offer is open after expires_at")]
-fn known_issue_sequencers_that_restarted_after_a_rewind_follow_corrected_clocks_slowly() {
+fn sequencers_that_restarted_after_a_rewind_fill_no_expired_offer_once_their_clocks_are_corrected() {
     run_scenario(|fixture| {
         let offer = post_expiring_offer(fixture, 80_000);
         fixture.cluster.step_all_clocks(-(DAY_MS as i64));
@@ -146,10 +155,7 @@ fn known_issue_sequencers_that_restarted_after_a_rewind_follow_corrected_clocks_
         restart_with_clock_offset(fixture, -(DAY_MS as i64));
         fixture.cluster.step_all_clocks(0);
         fixture.run_for(20 * SECOND);
-        assert_eq!(
-            get_offer_status(fixture, &offer),
-            OfferStatus::Expired,
-            "the offer is open after expires_at"
-        );
+        assert_expiry_unconfirmed(fixture, &offer);
+        assert_log_time_is_near(fixture, 0);
     });
 }

@@ -34,6 +34,8 @@ pub enum Command {
     ResumeMachine { machine_id: u32 },
     /// Drain a machine and then delete it from the cluster
     RemoveMachine { machine_id: u32 },
+    /// Accept a forward jump of the clocks at once, which expires the offers inside it for good
+    ConfirmTime,
     /// Move an inclusive range of slots to another shard
     MoveSlots {
         #[arg(value_parser = clap::value_parser!(u16).range(0..SLOT_COUNT as i64))]
@@ -49,6 +51,7 @@ pub enum Command {
 pub fn run(command: Command, globals: &Globals) -> Result<()> {
     let command = match command {
         Command::AddMachines { hosts, count } => return add_machines(&hosts, count, globals),
+        Command::ConfirmTime => AdminCommand::ConfirmTime,
         Command::DrainMachine { machine_id } => {
             AdminCommand::DrainMachine { machine_id: MachineId(machine_id) }
         }
