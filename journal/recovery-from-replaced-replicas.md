@@ -44,7 +44,8 @@ The command now names the absent machines, and keeps the post once they run.
 **Cost.** With three machines, one that is only down must now be declared lost, and copies its data again when it returns. In a large cluster every dead gateway machine must be named.
 The command takes `health_timeout_ms` longer if any node is absent: 2.1 s on four local machines.
 
-**Limits.** A machine that neither the operator's directory nor any running machine knows cannot be asked. A majority of the sequencers must still run, so their lost hosts need replacements under the same names.
+**Limits.** A machine that neither the operator's directory nor any running machine knows cannot be asked. Two sequencers must run, because the command starts no node. If several of five are lost, the generation starts with
+[three voters](silent-voters.md). If all but one are lost, a host needs a replacement under the same name.
 
 ## A slot move that had no effect
 

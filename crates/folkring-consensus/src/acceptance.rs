@@ -1,14 +1,15 @@
 //! Lets the running sequencers elect a leader although they are no quorum, once `log_recovery` has established
 //! which log they continue.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_role::Context;
+use folkring_topology::MIN_VOTER_COUNT;
 use folkring_wire::batch::LogGeneration;
 use folkring_wire::sequencer::membership::{Membership, RaftId};
 use folkring_wire::sequencer::message::{Body, Sender};
 use folkring_wire::sequencer::snapshot::Snapshot;
-use folkring_wire::{ClusterMap, Message, Role};
+use folkring_wire::{ClusterMap, MachineId, Message, NodeId, Role};
 use raft::eraftpb::MessageType;
 
 use crate::Consensus;
@@ -48,8 +49,14 @@ impl Consensus {
         LogGeneration::from_term(terms.fold(self.term(), u64::max))
     }
 
-    /// The voters of a new generation: an odd number of the sequencers of `map`, with their current Raft ids.
-    pub fn plan_new_membership(&self, context: &Context, map: &ClusterMap) -> Result<Membership, String> {
+    /// The voters of a new generation: an odd number of the sequencers of `map`, with their current Raft ids. As
+    /// for silent voters, there are only three if several sequencers are on `lost_machines`.
+    pub fn plan_new_membership(
+        &self,
+        context: &Context,
+        map: &ClusterMap,
+        lost_machines: &BTreeSet<MachineId>,
+    ) -> Result<Membership, String> {
         let running: BTreeMap<_, _> =
             self.list_live_sequencers().iter().map(|live| (live.raft_id.node_id(), live.raft_id)).collect();
         let mut node_ids: Vec<_> = map.list_nodes(Role::Sequencer).collect();
@@ -57,11 +64,20 @@ impl Consensus {
             return Err(format!("sequencer node {} has been replaced; repeat the command", context.node_id));
         }
         let is_joining = |node_id: &_| map.joining_nodes.contains_key(node_id);
-        let voter_count = (node_ids.iter().filter(|node_id| !is_joining(node_id)).count() - 1) | 1;
+        let is_lost = |node_id: &NodeId| lost_machines.contains(&map.nodes[node_id].machine_id);
+        let mut voter_count = (node_ids.iter().filter(|node_id| !is_joining(node_id)).count() - 1) | 1;
+        if node_ids.iter().filter(|node_id| is_lost(node_id)).count() > 1 {
+            voter_count = voter_count.min(MIN_VOTER_COUNT);
+        }
         node_ids.sort_by_key(|node_id| {
-            (*node_id != context.node_id, is_joining(node_id), !map.is_node_in_service(*node_id))
+            (
+                *node_id != context.node_id,
+                is_joining(node_id),
+                is_lost(node_id),
+                !map.is_node_in_service(*node_id),
+            )
         });
-        node_ids.truncate(voter_count);
+        let learners = node_ids.split_off(voter_count).into_iter().filter(is_lost);
         let running_count = node_ids.iter().filter(|node_id| running.contains_key(node_id)).count();
         if running_count <= voter_count / 2 {
             return Err(format!(
@@ -73,7 +89,8 @@ impl Consensus {
             let previous = self.membership.list_members().find(|member| member.node_id() == node_id);
             running.get(&node_id).copied().or(previous).unwrap_or(RaftId::new(node_id, 0))
         });
-        Ok(Membership { voters: voters.collect(), ..Membership::default() })
+        let learners = learners.map(|node_id| RaftId::new(node_id, 0)).collect();
+        Ok(Membership { voters: voters.collect(), learners, ..Membership::default() })
     }
 
     /// Replaces this sequencer's log. The others receive `snapshot` from it once they have elected it.

@@ -223,9 +223,6 @@ impl LogRecovery {
         {
             return Ok(None);
         }
-        if self.summaries.is_empty() && !consensus.has_surviving_majority() {
-            consensus.plan_new_membership(context, context.map())?;
-        }
         if self.reading.is_some() {
             return self.finish_reading(context, consensus);
         }
@@ -244,6 +241,9 @@ impl LogRecovery {
         }
         let lost_machines = &self.request.lost_machines;
         check_absent_machines(context.map(), &self.responders, lost_machines)?;
+        if !consensus.has_surviving_majority() {
+            consensus.plan_new_membership(context, context.map(), lost_machines)?;
+        }
         // A surviving disk may be old. An absent node can then have committed entries whose indexes this log would use again.
         let is_any_node_absent =
             !is_complete || !consensus.are_all_voters_running() || !lost_machines.is_empty();
@@ -276,6 +276,7 @@ impl LogRecovery {
     ) -> Result<Option<Acceptance>, String> {
         let reading @ Reading { survey, generation, first_map, excerpts, .. } =
             self.reading.as_ref().expect("the caller has checked reading");
+        let lost_machines = &self.request.lost_machines;
         if context.map().version != survey.map.version {
             return Err("a node with a newer cluster map has started; repeat the command".to_owned());
         }
@@ -298,7 +299,9 @@ impl LogRecovery {
             if !reservation.is_complete() {
                 return Ok(None);
             }
-            if *snapshot.state.membership != consensus.plan_new_membership(context, first_map)? {
+            if *snapshot.state.membership
+                != consensus.plan_new_membership(context, first_map, lost_machines)?
+            {
                 return Err("a sequencer has started or stopped; repeat the command".to_owned());
             }
             let acceptance = survey.describe_acceptance(consensus.log(), *generation);
@@ -306,7 +309,7 @@ impl LogRecovery {
             return Ok(Some(acceptance));
         }
         if survey.states.keys().chain([&context.node_id]).all(|source| excerpts.contains_key(source)) {
-            let membership = consensus.plan_new_membership(context, first_map)?;
+            let membership = consensus.plan_new_membership(context, first_map, lost_machines)?;
             let snapshot = merge::build_snapshot(reading, consensus.log(), membership)?;
             if !self.request.is_confirmed {
                 return Ok(Some(survey.describe_acceptance(consensus.log(), *generation)));

@@ -2,8 +2,8 @@
 
 use folkring_book::Revision;
 use folkring_storage::{FileSystem, MemoryFileSystem};
-use folkring_wire::Message;
 use folkring_wire::recovery::AcceptanceRequest;
+use folkring_wire::{MachineId, Message};
 
 use super::group::{Group, Packet, build_settings};
 
@@ -139,9 +139,11 @@ fn operator_cannot_accept_the_disks_of_a_minority() {
     let mut group = Group::start(3, build_settings());
     (0..3).for_each(|index| group.stop_member(index));
     group.restart_member(2);
-    let request =
-        AcceptanceRequest { map: Default::default(), lost_machines: Default::default(), is_confirmed: true };
+    let lost_machines = [MachineId(0), MachineId(1)].into();
+    let request = AcceptanceRequest { map: Default::default(), lost_machines, is_confirmed: true };
     let extract = |reply| if let Message::DisksAccepted(result) = reply { Some(result) } else { None };
-    let result = group.call_member(2, Message::AcceptDisks(request), extract).unwrap();
+    // The attempt waits `health_timeout` for the absent nodes.
+    let result =
+        (0..20).find_map(|_| group.call_member(2, Message::AcceptDisks(request.clone()), extract)).unwrap();
     assert!(result.unwrap_err().contains("only 1 of 3"));
 }

@@ -280,6 +280,14 @@ fn verify_recovery_without(
 }
 
 #[test]
+fn logs_are_recovered_without_three_of_five_sequencers() {
+    verify_recovery_without(|fixture, _| {
+        let sequencers = fixture.cluster.list_nodes(Role::Sequencer);
+        sequencers[..3].iter().map(|&node_id| fixture.get_machine(node_id)).collect()
+    });
+}
+
+#[test]
 fn logs_are_recovered_without_one_zone() {
     verify_recovery_without(|fixture, _| {
         let machines = fixture.cluster.map.machines.iter();
