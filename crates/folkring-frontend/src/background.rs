@@ -69,7 +69,7 @@ pub struct Background {
     /// Hundreds of streams can wait for their budget, so the threads have another. The load limits their sum.
     stream_budget: SharedBudget,
     thread_budget: Arc<SharedBudget>,
-    /// The threads among which the streams are spread.
+    /// The cores that the gateway's connections have. Both budgets are shares of that many.
     runtime_thread_count: u32,
     step_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
     thread_permits: Arc<Semaphore>,
@@ -228,7 +228,8 @@ impl Service {
             matches!(urgency, Urgency::Listing(Some(revision)) if self.feed.find_age(revision) > max_age);
         let mut pacer = ThreadPacer {
             budget: self.background.thread_budget.clone(),
-            share_factor: if is_overdue { OVERDUE_SHARE_FACTOR } else { 1 },
+            share_factor: self.background.runtime_thread_count
+                * if is_overdue { OVERDUE_SHARE_FACTOR } else { 1 },
             charged_cpu_time: Duration::ZERO,
             deadline,
         };

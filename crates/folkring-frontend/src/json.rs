@@ -3,6 +3,9 @@
 //! The generated deserializers report neither ("invalid digit found in string"), and tracking the path costs time.
 //! So only a body that fails is decoded a second time, to find the path and the value at that path.
 
+mod offer_page;
+
+use std::any::Any;
 use std::cell::LazyCell;
 use std::time::Duration;
 
@@ -49,17 +52,24 @@ pub async fn create_read_response(
     value: impl Message + Serialize + 'static,
 ) -> ApiResult<Response> {
     let (mut buffer, mut reservation) = (PacedBuffer::new(None), service.create_reservation(caller));
-    if serde_json::to_writer(&mut buffer, &value).is_ok() {
+    if write_response(&mut buffer, &value).is_ok() {
         reservation.reserve_bytes(buffer.bytes.len())?;
         return Ok(track_body(reservation, wrap_json_body(StatusCode::OK, buffer.bytes)));
     }
     reservation.reserve_bytes(value.encoded_len() * JSON_BYTES_PER_PROTOBUF_BYTE)?;
     let encoded = service.run_background_job(Urgency::from_response(&value, revision), move |pacer| {
         let mut buffer = PacedBuffer::new(Some(pacer));
-        serde_json::to_writer(&mut buffer, &value).expect("responses hold only valid enum values and times");
+        write_response(&mut buffer, &value).expect("responses hold only valid enum values and times");
         buffer.bytes
     });
     Ok(track_body(reservation, wrap_json_body(StatusCode::OK, encoded.await?)))
+}
+
+fn write_response(buffer: &mut PacedBuffer, value: &(impl Serialize + 'static)) -> std::io::Result<()> {
+    match (value as &dyn Any).downcast_ref() {
+        Some(page) => offer_page::write_offer_page(buffer, page),
+        None => Ok(serde_json::to_writer(buffer, value)?),
+    }
 }
 
 /// Reserves the size of `response`, which must not be a stream, until it is sent.
