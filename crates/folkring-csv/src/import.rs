@@ -4,6 +4,9 @@
 //! imported fail before any write, and finds the offers to adopt and to cancel.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::SystemTime;
 
 use folkring_book::{Offer, OfferId, OfferStatus, UnixMillis};
@@ -11,6 +14,7 @@ use folkring_client::v1::{self, Outcome, PutResult, Reason};
 use folkring_client::{Client, Operation};
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::earlier_imports::find_imported_offer;
 use crate::header::Column;
@@ -188,33 +192,70 @@ impl Import {
         Ok(plan)
     }
 
+    /// Divides the writes among `clients`, which must not be empty. One client and its gateway each write on one core.
     /// Passes the number of offers acknowledged so far to `report_progress`.
     pub async fn write_offers(
         self,
-        client: &Client,
-        mut report_progress: impl FnMut(u64),
+        clients: &[Client],
+        report_progress: impl Fn(u64) + Send + Sync + 'static,
     ) -> Result<ImportReport> {
-        let mut report =
-            ImportReport { ignored_columns: self.plan.ignored_columns.clone(), ..ImportReport::default() };
-        let mut pending_steps = VecDeque::new();
-        for batch in self.list_batches() {
-            let steps = batch?;
-            write_preceding_operations(client, &steps).await?;
+        let ignored_columns = self.plan.ignored_columns.clone();
+        let writes = Arc::new(SharedWrites {
+            import: self,
+            next_batch_index: AtomicUsize::new(0),
+            offer_count: AtomicU64::new(0),
+            report_progress: Box::new(report_progress),
+        });
+        let mut tasks =
+            JoinSet::from_iter(clients.iter().map(|client| writes.clone().write_batches(client.clone())));
+        let mut report = ImportReport { ignored_columns, ..ImportReport::default() };
+        while let Some(result) = tasks.join_next().await {
+            report.merge(result.map_err(std::io::Error::other)??);
+        }
+        Ok(report)
+    }
+}
+
+struct SharedWrites {
+    import: Import,
+    next_batch_index: AtomicUsize,
+    offer_count: AtomicU64,
+    report_progress: Box<dyn Fn(u64) + Send + Sync>,
+}
+
+impl SharedWrites {
+    /// Yields `None` if every batch has been taken.
+    fn take_batch(self: &Arc<Self>) -> JoinHandle<Option<Result<Vec<Step>>>> {
+        let (writes, index) = (self.clone(), self.next_batch_index.fetch_add(1, Relaxed));
+        tokio::task::spawn_blocking(move || {
+            let import = &writes.import;
+            (index < import.file.batch_count()).then(|| import.list_steps(index, &import.imported_offers))
+        })
+    }
+
+    async fn write_batches(self: Arc<Self>, client: Client) -> Result<ImportReport> {
+        let (mut report, mut pending_steps) = (ImportReport::default(), VecDeque::new());
+        let mut next_batch = self.take_batch();
+        while let Some(steps) = next_batch.await.map_err(std::io::Error::other)?.transpose()? {
+            next_batch = self.take_batch();
+            let previous_count = report.offer_count;
+            write_preceding_operations(&client, &steps).await?;
             for step in steps {
-                match step.build_write(self.mode) {
+                match step.build_write(self.import.mode) {
                     Some(operation) => pending_steps.push_back((step, client.submit(operation).await)),
                     None => report.add_unwritten_step(&step),
                 }
                 if pending_steps.len() > MAX_PENDING_STEP_COUNT
                     && let Some((step, result)) = pending_steps.pop_front()
                 {
-                    report.add_result(client, &step, result.await).await?;
+                    report.add_result(&client, &step, result.await).await?;
                 }
             }
-            report_progress(report.offer_count);
+            let added_count = report.offer_count - previous_count;
+            (self.report_progress)(self.offer_count.fetch_add(added_count, Relaxed) + added_count);
         }
         for (step, result) in pending_steps {
-            report.add_result(client, &step, result.await).await?;
+            report.add_result(&client, &step, result.await).await?;
         }
         Ok(report)
     }
@@ -231,15 +272,20 @@ async fn find_unkeyed_import(client: &Client, Row { terms, .. }: &Row) -> Result
 }
 
 async fn write_preceding_operations(client: &Client, steps: &[Step]) -> Result<()> {
-    let sequences = steps.iter().map(|step| (step, step.list_preceding_writes()));
-    let writes =
-        stream::iter(sequences.filter(|(_, writes)| !writes.is_empty())).map(async |(step, writes)| {
-            for operation in writes {
+    let mut sequences = Vec::new();
+    for step in steps {
+        let operations = step.list_preceding_writes();
+        if operations.is_empty() {
+            continue;
+        }
+        sequences.push(async move {
+            for operation in operations {
                 check_result(&step.row, &client.write(operation).await)?;
             }
             Ok(())
         });
-    writes.buffer_unordered(MAX_PENDING_STEP_COUNT).try_collect().await
+    }
+    stream::iter(sequences).buffer_unordered(MAX_PENDING_STEP_COUNT).try_collect().await
 }
 
 /// Has only the id and the status, which are all that the cluster keeps of an offer beyond `fill_retention_ms`.

@@ -131,6 +131,24 @@ pub fn format_entries(entries: &[impl fmt::Display], total_count: u64, max_count
     lines.join("\n")
 }
 
+impl ImportReport {
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.offer_count += other.offer_count;
+        self.added_count += other.added_count;
+        self.updated_count += other.updated_count;
+        self.closed_count += other.closed_count;
+        self.cancelled_count += other.cancelled_count;
+        for (list, entries) in [
+            (&mut self.closed_offers, other.closed_offers),
+            (&mut self.cancelled_offers, other.cancelled_offers),
+        ] {
+            list.extend(entries);
+            list.sort_by_key(|offer| offer.row_number);
+            list.truncate(MAX_LISTED_COUNT);
+        }
+    }
+}
+
 impl ImportPlan {
     pub(crate) fn add_step(&mut self, Step { row, action, .. }: &Step, mode: ImportMode) {
         self.offer_count += u64::from(row.number > 0);

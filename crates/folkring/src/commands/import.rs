@@ -5,6 +5,7 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use folkring_client::{Client, ClientOptions};
 use folkring_csv::{
     DateOrder, DecimalSeparator, Encoding, FileFormat, Import, ImportMode, ImportPlan, ImportReport,
     OfferFile, format_entries,
@@ -16,6 +17,9 @@ use crate::globals::Globals;
 
 /// The entries of each list in the text of an import's result.
 const REPORTED_ENTRY_COUNT: usize = 10;
+/// From this size on, `WRITER_COUNT` clients divide the writes; see `journal/import-on-keys.md`.
+const MIN_DIVIDED_OFFER_COUNT: u64 = 100_000;
+const WRITER_COUNT: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -84,11 +88,27 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             import.offer_count(),
             "Posting {wide_bar} {human_pos}/{human_len} offers, {eta} left",
         );
-        let report = (import.write_offers(&client, |count| bar.set_position(count)).await)
+        let clients = match import.offer_count() {
+            ..MIN_DIVIDED_OFFER_COUNT => vec![client],
+            _ => connect_writers(globals).await?,
+        };
+        let weak_bar = bar.downgrade();
+        let report_progress = move |count| weak_bar.upgrade().iter().for_each(|bar| bar.set_position(count));
+        let report = (import.write_offers(&clients, report_progress).await)
             .context("the import is incomplete; repeat it to write the remaining offers")?;
         drop(bar);
         globals.print_result(&report, || format_report(&report, sync))
     })
+}
+
+/// Consecutive indexes select different gateways.
+async fn connect_writers(globals: &Globals) -> Result<Vec<Client>> {
+    let (options, first_index) = (globals.resolve_client_options()?, std::process::id() as usize);
+    let mut clients = Vec::new();
+    for index in first_index..first_index + WRITER_COUNT {
+        clients.push(Client::connect(ClientOptions { client_index: Some(index), ..options.clone() }).await?);
+    }
+    Ok(clients)
 }
 
 fn format_plan(plan: &ImportPlan, is_sync: bool) -> String {

@@ -117,6 +117,12 @@ fn finds_one_corrected_row_in_a_file_of_many_members_that_exceeds_the_buffers() 
     assert!(import_rows(&cluster, &rows, "").unwrap_err().contains("row 70000,"));
     let plan = import_rows(&cluster, &rows, "--dry-run").unwrap();
     assert_eq!([&plan["changed_count"], &plan["unchanged_count"], &plan["absent_count"]], [1, 1, 119_996]);
+    let report = import_rows(&cluster, &rows, "--update").unwrap();
+    assert_eq!(
+        [&report["offer_count"], &report["updated_count"], &report["added_count"]],
+        [119_998, 1, 119_996]
+    );
+    assert_eq!(export_text(&cluster, "").lines().count(), 1 + 119_998);
 }
 
 #[test]

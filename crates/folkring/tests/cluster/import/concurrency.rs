@@ -23,7 +23,7 @@ async fn import_concurrently(cluster: &LocalCluster, files: [&str; 3]) -> Vec<St
     let mut imports = Vec::new();
     for (subject, rows) in ["shop", "shop", "operator"].into_iter().zip(files) {
         let (import, client) = prepare_import(cluster, subject, rows, ImportMode::Add).await;
-        imports.push(async move { import.write_offers(&client, drop).await });
+        imports.push(async move { import.write_offers(&[client], drop).await });
     }
     let results = futures::future::join_all(imports).await;
     results.into_iter().filter_map(|result| Some(result.err()?.to_string())).collect()
@@ -60,7 +60,7 @@ async fn sync_respects_fills_and_cancels_after_its_comparison() {
     fill_offer(&api, &get_keyed_offer(&api, "partial"), 4);
     fill_offer(&api, &get_keyed_offer(&api, "filled"), 10);
     cancel_offer(&api, &get_keyed_offer(&api, "cancelled"));
-    let report = import.write_offers(&client, drop).await.unwrap();
+    let report = import.write_offers(&[client], drop).await.unwrap();
     assert_eq!([report.updated_count, report.added_count, report.closed_count], [1, 1, 1]);
     assert_eq!(
         Vec::from_iter(list_open_offers(&api).iter().map(|offer| parse_u64(&offer["quantity"]))),
@@ -75,6 +75,6 @@ async fn adoption_does_not_revert_an_edit_after_its_comparison() {
     let offer = post_box(&api, 100);
     let (import, client) = prepare_import(&cluster, "shop", "box,1,1,100,2,1,1\n", ImportMode::Add).await;
     api.change_offer(&offer, "edit", json!({ "quantity": 50 })).expect_success();
-    assert!(import.write_offers(&client, drop).await.unwrap_err().to_string().contains("other terms"));
+    assert!(import.write_offers(&[client], drop).await.unwrap_err().to_string().contains("other terms"));
     assert_eq!(parse_u64(&api.get_offer(&offer)["quantity"]), 50);
 }
