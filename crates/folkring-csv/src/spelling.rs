@@ -14,8 +14,13 @@ use rustc_hash::FxHashMap;
 use self::date::DateReading;
 use self::number::{Number, parse_number};
 
-const BOOLEAN_NAMES: [[&str; 5]; 2] =
-    [["true", "wahr", "vrai", "verdadero", "vero"], ["false", "falsch", "faux", "falso", "onwaar"]];
+/// Words that programs read as one value: truth values, a missing value, and infinity.
+const VALUE_NAMES: [&[&str]; 4] = [
+    &["true", "wahr", "vrai", "verdadero", "vero"],
+    &["false", "falsch", "faux", "falso"],
+    &["nan", "na", "n/a", "null", "none", "<na>"],
+    &["inf", "infinity"],
+];
 
 /// Removes the differences in letter case, Unicode form, spaces, final periods, typographic punctuation, and the ways to
 /// mark a cell as text.
@@ -32,7 +37,7 @@ fn normalize_text(reference: &str) -> CompactString {
         '“' | '”' | '„' => Some('"'),
         '\u{2010}'..='\u{2015}' | '\u{2212}' => Some('-'),
         '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{feff}' => None,
-        _ => Some(character),
+        _ => Some(if character.is_control() { ' ' } else { character }),
     };
     let composed = ComposingNormalizerBorrowed::new_nfkc().normalize(text).to_lowercase();
     let composed = String::from_iter(composed.chars().filter_map(replace_punctuation));
@@ -71,7 +76,7 @@ impl Readings {
         }
         readings
             .exact
-            .extend(BOOLEAN_NAMES.iter().find(|names| names.contains(&&*text)).map(|names| names[0].into()));
+            .extend(VALUE_NAMES.iter().find(|names| names.contains(&&*text)).map(|names| names[0].into()));
         if !reference.is_ascii() {
             readings.add_encoding_readings(reference);
         }
@@ -163,6 +168,8 @@ mod tests {
             ("2030-01-31 18:00:07", &["1/31/2030 18:00", "1/31/2030 6:00:07 PM"]),
             ("1:30", &["01:30:00", "1:30 AM"]),
             ("true", &["TRUE", "WAHR"]),
+            ("NULL", &["nan"]),
+            ("a b", &["a\tb\0"]),
             ("café", &["cafÃ©", "caf?", "cafe", "CAFE\u{301}"]),
             ("é箱", &["é?", "??"]),
             ("a b-c's", &["A\u{a0} b–c’s."]),
