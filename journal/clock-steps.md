@@ -53,3 +53,7 @@ The fill horizon cannot be lowered, because replicas would then differ in the cl
 
 Refusing a UUIDv7 that is far ahead would bound them simply, but a client with a fast clock works with 0.1.0, and during a backward step every correct
 client looks like one. They remain valid, and bounding their memory is the job of the history store, as it is for text ids.
+
+## Later
+
+[Unconfirmed jumps](unconfirmed-time-jumps.md) replaced the slew for steps above 5 s and the memory in section 1, the expiry in section 2, and the time that an offer version kept in section 4.

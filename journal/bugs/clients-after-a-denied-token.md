@@ -1,6 +1,7 @@
 # Clients treat one denial as final, and large batches outlast their timeout
 
-**Found by** the clients' tester (a model). None of these is fixed or has a test. The fixes below were drafted, but not tested or merged.
+**Found by** the clients' tester (a model). All three are fixed: the first [at the gateway](fast-gateway-clock.md) instead of as drafted, the second by a new download
+(`book_and_finder_continue_after_a_denied_token_is_replaced`), and the third [in `write_batch`](batch-timeout-in-an-outage.md).
 
 | Symptom | Cause | Drafted fix |
 |---|---|---|

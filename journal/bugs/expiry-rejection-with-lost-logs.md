@@ -12,3 +12,5 @@ such an entry, and the proxy validates the write again. That rule replaces the e
 **Cost.** The first write after an offer has become due waits for one more synced entry. Offers that became due at the same time share it.
 
 **Test.** `loop_that_was_rejected_as_expired_does_not_commit_after_lost_logs_and_slow_clocks`.
+
+**Later.** The leader now [logs the offer's expiry](../unconfirmed-time-jumps.md) instead, and the same test passes without the stable time.

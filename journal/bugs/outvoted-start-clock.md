@@ -12,3 +12,5 @@ set that memory, although the other sequencers outvoted it. Every later step up 
 **Cost.** If all clocks step back before the started sequencers have committed anything, that counts as a [start with slow clocks](slow-clocks-at-a-start.md).
 
 **Test.** `step_expires_no_offer_after_sequencers_started_with_fast_clocks_one_at_a_time`. One row of the unit test of `BoundedClock` now supplies a log time, and three new rows cover a reading that the log has not reached.
+
+**Later.** [Unconfirmed jumps](../unconfirmed-time-jumps.md) removed the memory. The scenario remains.

@@ -1,6 +1,7 @@
 # Sequencers that start with fast clocks expire offers
 
-**Found by** the model that fixed the [steps of running clocks](../clock-steps.md). It is not fixed, because no rule can be right in both of these runs.
+**Found by** the model that fixed the [steps of running clocks](../clock-steps.md). It stayed open, because no rule that decides at once can be right in both of these runs. It is now
+fixed by [a fourth behaviour](../unconfirmed-time-jumps.md), which this argument had missed.
 
 | Run | What happens | The right answer for an offer with 30 days left |
 |---|---|---|
@@ -14,7 +15,7 @@ clients' ids can be the same too. Any behaviour is therefore one of three:
 - Let it be filled. That is wrong in B, and trades on terms that the owner had withdrawn, which cannot be undone.
 - Refuse until an operator confirms the time. That breaks the promise that a cluster serves again by itself after a power loss, for every outage beyond some threshold.
 
-The cluster does the first. A minority of fast clocks has no effect, and neither ids nor fills are deleted because of the jump.
+The cluster did the first. A minority of fast clocks has no effect, and neither ids nor fills are deleted because of the jump.
 
 One case could be told apart: sequencers that restart without a reboot, since the boot clock continues. But such a restart is the documented way to make a cluster accept
 a correct forward step, so refusing it would need a new command. A majority that crashes during a step therefore accepts that step too.
@@ -24,5 +25,4 @@ A second model checked this argument. It holds only while the cluster has no tim
 After run A and the correction of its clocks, the same processes also accept a later step to the wrong time at once. They read the same clocks as sequencers that started
 correctly, stepped back by a year and were then corrected, and those must not fill expired offers for ten years.
 
-**Tests**, expected to fail: `known_issue_sequencers_that_start_with_fast_clocks_expire_an_offer` is run A, and
-`known_issue_sequencers_that_started_with_fast_clocks_accept_a_later_step_to_that_time` continues it.
+**Tests.** The scenarios in `log_time/jumps.rs` replace two expected failures.

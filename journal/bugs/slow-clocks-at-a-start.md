@@ -29,5 +29,4 @@ The tester of this fix (a model) showed three cases. In each, the sequencers rea
 The fix stays, because its own case needs only one fault of the clocks and clears loops on withdrawn terms, whereas the first row needs two and closes offers that can be posted again.
 In the other two rows, `cluster status` advises the restart that ends the lag.
 
-**Tests**, expected to fail: `known_issue_sequencers_that_started_on_a_fast_log_time_accept_a_later_step_to_that_time` and
-`known_issue_sequencers_that_restarted_after_a_rewind_follow_corrected_clocks_slowly`.
+**Later.** [Unconfirmed jumps](../unconfirmed-time-jumps.md) removed this memory. In all three cases the offers now wait, and are neither filled nor closed.

@@ -18,6 +18,6 @@
 
 **Cost.** An idle connection carries a ping every 5 s.
 
-**Not examined.** The gateway's own ping has the same kind of timeout, of 60 s, and a download allows 60 s for each chunk.
+The gateway's own ping had the same fault, and [is gone](vanished-clients.md). **Not examined:** a download allows 60 s for each chunk.
 
 **Test:** `keepalive_closes_a_dead_connection_but_no_slow_or_idle_one`.

@@ -64,17 +64,9 @@ impl Connection {
     fn write_batch(&self, batch: &[u8]) -> PyResult<Call> {
         let (client, batch) = (self.0.get()?.clone(), decode_json::<v1::WriteBatch>(batch)?);
         Ok(Call::new(async move {
-            let (mut pending, mut results) = (Vec::new(), Vec::new());
-            for write in batch.writes {
-                let operation = write
-                    .operation
-                    .ok_or_else(|| Error::new(Reason::InvalidArgument, "a write has no operation"))?;
-                pending.push(client.submit(operation).await);
-            }
-            for result in pending {
-                results.push(result.await);
-            }
-            encode_json(results)
+            let operations: Option<Vec<_>> = batch.writes.into_iter().map(|write| write.operation).collect();
+            let operations = operations.ok_or_else(|| Error::new(Reason::InvalidArgument, "a write has no operation"))?;
+            encode_json(client.write_batch(operations).await)
         }))
     }
 
