@@ -17,6 +17,14 @@ pub(crate) struct TimeSource {
 }
 
 impl TimeSource {
+    pub fn set_offset(&mut self, offset_ms: i64) {
+        self.earlier_offsets_ms.push(std::mem::replace(&mut self.offset_ms, offset_ms));
+        self.has_stepped_forward |= offset_ms > 0;
+        let steps_ms = self.earlier_offsets_ms.iter().map(|earlier_ms| offset_ms - earlier_ms);
+        self.assumed_downtime_ms +=
+            steps_ms.filter(|&step_ms| step_ms <= MAX_ASSUMED_DOWNTIME_MS).fold(0, i64::max);
+    }
+
     pub fn record_initial_reading(&mut self) {
         self.max_initial_offset_ms = self.max_initial_offset_ms.max(self.offset_ms);
     }
@@ -26,12 +34,7 @@ impl Cluster {
     /// Sets the offset that all wall clocks have in addition to `clock_offsets_ms`.
     pub fn step_all_clocks(&mut self, offset_ms: i64) {
         trace!(self, "fault: all clocks have offset {offset_ms} ms");
-        let source = &mut self.network.time_source;
-        source.earlier_offsets_ms.push(std::mem::replace(&mut source.offset_ms, offset_ms));
-        source.has_stepped_forward |= offset_ms > 0;
-        let steps_ms = source.earlier_offsets_ms.iter().map(|earlier_ms| offset_ms - earlier_ms);
-        source.assumed_downtime_ms +=
-            steps_ms.filter(|&step_ms| step_ms <= MAX_ASSUMED_DOWNTIME_MS).fold(0, i64::max);
+        self.network.time_source.set_offset(offset_ms);
     }
 
     /// Whether all clocks are ahead of a time that they have shown before.

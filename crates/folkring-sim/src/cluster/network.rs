@@ -139,7 +139,7 @@ impl Network {
     }
 
     pub fn clear_faults(&mut self) {
-        self.time_source.offset_ms = 0;
+        self.time_source.set_offset(0);
         (self.loss_probability, self.duplication_probability, self.reordering_probability) = (0.0, 0.0, 0.0);
         self.machine_delays.clear();
         self.link_delays.clear();
