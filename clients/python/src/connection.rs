@@ -65,7 +65,8 @@ impl Connection {
         let (client, batch) = (self.0.get()?.clone(), decode_json::<v1::WriteBatch>(batch)?);
         Ok(Call::new(async move {
             let operations: Option<Vec<_>> = batch.writes.into_iter().map(|write| write.operation).collect();
-            let operations = operations.ok_or_else(|| Error::new(Reason::InvalidArgument, "a write has no operation"))?;
+            let operations =
+                operations.ok_or_else(|| Error::new(Reason::InvalidArgument, "a write has no operation"))?;
             encode_json(client.write_batch(operations).await)
         }))
     }
