@@ -12,8 +12,9 @@ use folkring_role::time::RemoteClock;
 use folkring_wire::Instant;
 use folkring_wire::sequencer::message::Liveness;
 
-/// Each takeover adds this to the backoff, which runs out in real time. The timeout doubles for each whole period that
-/// remains, so stalls that recur under every leader cause one takeover per period.
+/// A takeover was needless if the old leader is heard again within an `election_timeout`. Each such takeover adds this to the
+/// backoff, which runs out in real time. The timeout doubles for each whole period that remains, so stalls that recur under
+/// every leader cause one takeover per period.
 const BACKOFF_PERIOD: Duration = Duration::from_secs(20);
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
@@ -21,6 +22,7 @@ const MAX_BACKOFF_EXPONENT: u32 = 4;
 pub(crate) struct FailureDetector {
     /// Of the last leader that this follower has heard.
     term: u64,
+    leader_incarnation: u64,
     leader_clock: RemoteClock,
     newest_clock_us: u64,
     timeout: Duration,
@@ -28,6 +30,8 @@ pub(crate) struct FailureDetector {
     deadline: Option<Instant>,
     is_deadline_extended: bool,
     backoff_end: Instant,
+    /// Until when a message from that leader shows that this sequencer has taken over needlessly.
+    review_end: Instant,
 }
 
 impl FailureDetector {
@@ -43,16 +47,26 @@ impl FailureDetector {
         self.backoff_end.duration_since(now).as_millis() as u32
     }
 
-    /// Call it on the successor. Its followers copy the backoff, so the next one inherits it.
-    pub fn count_takeover(&mut self, now: Instant) {
-        let backoff = self.backoff_end.duration_since(now).min(BACKOFF_PERIOD * MAX_BACKOFF_EXPONENT);
-        self.backoff_end = now + backoff + BACKOFF_PERIOD;
+    /// Call it on the successor.
+    pub fn record_takeover(&mut self, context: &Context) {
+        self.review_end = context.now + context.settings.election_timeout();
     }
 
-    /// `clock_us` is the leader's clock when it created the message, and `quorum_delay` this follower's round trip to a majority.
+    /// Call it for each message. Followers copy their leader's backoff, so the next leader inherits it.
+    pub fn review_takeover(&mut self, context: &mut Context, sender_incarnation: u64) {
+        let now = context.now;
+        if sender_incarnation == self.leader_incarnation && now < std::mem::take(&mut self.review_end) {
+            context.count_event("sequencer_needless_takeovers");
+            let backoff = self.backoff_end.duration_since(now).min(BACKOFF_PERIOD * MAX_BACKOFF_EXPONENT);
+            self.backoff_end = now + backoff + BACKOFF_PERIOD;
+        }
+    }
+
+    /// `clock_us` is the leader's clock when it created the message, and `quorum_delay` this follower's usual round trip to a majority.
     pub fn record_message(
         &mut self,
         context: &Context,
+        incarnation: u64,
         liveness: Liveness,
         clock_us: u64,
         quorum_delay: Duration,
@@ -61,7 +75,7 @@ impl FailureDetector {
             return;
         }
         if liveness.term > self.term {
-            *self = Self { term: liveness.term, ..Self::default() };
+            *self = Self { term: liveness.term, leader_incarnation: incarnation, ..Self::default() };
         }
         let now = context.now;
         self.leader_clock.record_sample(now, clock_us);
@@ -129,7 +143,7 @@ mod tests {
             while let Some(sent_ms) =
                 sent_times_ms.next_if(|&sent_ms| sent_ms + get_delay_ms(sent_ms) <= now_ms)
             {
-                detector.record_message(context, liveness, 7_000_000 + sent_ms * 1_000, Duration::ZERO);
+                detector.record_message(context, 1, liveness, 7_000_000 + sent_ms * 1_000, Duration::ZERO);
             }
             is_overdue
         })

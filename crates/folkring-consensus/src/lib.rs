@@ -238,9 +238,16 @@ impl Consensus {
         }
         self.observe_peer(context, sender);
         self.record_timing(context, from, timing);
+        self.failure_detector.review_takeover(context, sender.incarnation);
         if let Some(liveness) = sender.liveness.filter(|liveness| liveness.term >= self.term()) {
-            let quorum_delay = self.round_trips.quorum_delay().unwrap_or_default();
-            self.failure_detector.record_message(context, liveness, sender.tick_clock.clock_us, quorum_delay);
+            let quorum_delay = self.round_trips.get_usual_quorum_delay();
+            self.failure_detector.record_message(
+                context,
+                sender.incarnation,
+                liveness,
+                sender.tick_clock.clock_us,
+                quorum_delay,
+            );
         }
         let is_for_this_incarnation = recipient_incarnation == Some(context.incarnation);
         let Some(body) = self.download_snapshot(context, sender, body) else { return };

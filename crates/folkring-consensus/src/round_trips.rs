@@ -41,12 +41,19 @@ impl Link {
 pub(crate) struct RoundTripMeter {
     links: BTreeMap<NodeId, Link>,
     quorum_delay: Option<Duration>,
+    /// Of the last periods, oldest first.
+    earlier_delays: [Option<Duration>; 8],
 }
 
 impl RoundTripMeter {
     /// Of the last period.
     pub fn quorum_delay(&self) -> Option<Duration> {
         self.quorum_delay
+    }
+
+    /// The least of the last second, which reflects the distance and not a stall.
+    pub fn get_usual_quorum_delay(&self) -> Duration {
+        self.earlier_delays.iter().flatten().min().copied().unwrap_or_default()
     }
 
     pub fn get_send_time(&self, peer: NodeId) -> Instant {
@@ -89,6 +96,8 @@ impl RoundTripMeter {
             Vec::from_iter(self.links.values_mut().filter_map(|link| link.round_trip.take_delay()));
         round_trips.sort_unstable();
         let farthest = round_trips.get(peer_count.saturating_sub(1) / 2);
+        self.earlier_delays.rotate_left(1);
+        self.earlier_delays[7] = farthest.copied();
         self.quorum_delay =
             farthest.map(|&delay| delay + estimate_saturation_delay(context) + estimate_host_delay(context));
         context

@@ -124,7 +124,7 @@ impl Consensus {
             self.failure_detector.clear_deadline();
             if self.takeover.suspicion.take().is_some() {
                 context.count_event("sequencer_takeovers");
-                self.failure_detector.count_takeover(context.now);
+                self.failure_detector.record_takeover(context);
             }
             return;
         }

@@ -122,7 +122,8 @@ impl Paths {
             search.rounds[0].insert(target, has_leader);
             if has_leader {
                 // If all proxies are far away or saturated, the current one is as slow as this one.
-                let delay = context.now.duration_since(search.started_at) * 2 + context.get_silence_timeout();
+                let delay =
+                    context.now.duration_since(search.started_at) * 2 + context.get_silence_timeout() / 2;
                 search.reply_deadline.get_or_insert(search.started_at + delay);
             }
         }

@@ -43,11 +43,14 @@ fn measure_impact(run: &mut LoadRun, title: &str) -> (u64, u64) {
 
 #[test]
 fn leader_that_dies_pauses_or_is_cut_off_costs_at_most_100_ms() {
-    for (seed, fail_machine) in (0..).zip([cut_power, pause_machine, cut_off_machine]) {
-        let mut run = start_run(seed);
+    // No takeover is needless, so none lengthens the timeout of the next.
+    let mut run = start_run(0);
+    for fail_machine in [pause_machine, cut_off_machine, cut_power] {
+        run.fixture.cluster.clear_faults();
+        run.offer_load(PEAK_RATE, 1_000);
         let machine_id = get_leader_machine(&run);
         fail_machine(&mut run.fixture.cluster, machine_id);
-        let (gap_ms, p99_ms) = measure_impact(&mut run, &format!("failed leader, seed {seed}"));
+        let (gap_ms, p99_ms) = measure_impact(&mut run, "failed leader");
         assert!(gap_ms <= 100 && p99_ms <= 150);
     }
 }
