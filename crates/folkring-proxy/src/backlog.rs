@@ -1,16 +1,21 @@
 //! Paces the requests that have accumulated during a change of leader.
 //!
-//! Leases let the gateways continue during an election, so the proxies then hold about ten times their credits. A new
-//! leader that received all of that at once would commit nothing until it had certified it, and could miss its election
-//! timeout. So only a window of these requests is in progress. Later ones queue behind them, except for cancels.
+//! Leases let the gateways continue during an election, so the proxies then hold up to ten times their credits. A new
+//! leader that received all of that at once would commit nothing until it had certified it. So only a window of these
+//! requests is in progress, and it fills in portions, the oldest requests first. Later ones queue behind them, except for cancels.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use folkring_role::Context;
+use folkring_role::{Context, Pacer};
 use folkring_wire::task::Task;
 
 use crate::Proxy;
 use crate::request::Request;
+
+/// A portion is a third of the credits, which is at least 10 ms of the load. At this interval, the portions carry twice the load.
+const MAX_PORTION_INTERVAL: Duration = Duration::from_millis(5);
+const PORTIONS_PER_WINDOW: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -18,6 +23,9 @@ pub(crate) struct Backlog {
     requests: VecDeque<Request>,
     /// Fixed when the backlog begins, because the backlog's own latency reduces the grants.
     window_count: usize,
+    /// What remains of the current portion.
+    portion_count: usize,
+    portion_pacer: Pacer,
 }
 
 impl Backlog {
@@ -45,11 +53,19 @@ impl Proxy {
         let mut active_count = self.submitter.count_writers()
             + self.awaiting_log.len()
             + self.validator.count_recent_requests(context);
-        let window_count = self.backlog.window_count;
+        let Backlog { window_count, portion_count, portion_pacer, .. } = &mut self.backlog;
+        if portion_pacer.poll_periodic(
+            context,
+            context.get_tick_length().clamp(MAX_PORTION_INTERVAL / 5, MAX_PORTION_INTERVAL),
+        ) {
+            *portion_count = window_count.div_ceil(PORTIONS_PER_WINDOW);
+        }
+        let window_count = (active_count + *portion_count).min(*window_count);
         while let Some(request) = (self.backlog.requests)
             .pop_front_if(|request| active_count < window_count || context.is_due(request.deadline))
         {
             active_count += 1;
+            self.backlog.portion_count = self.backlog.portion_count.saturating_sub(1);
             context.request_poll(context.now);
             self.start_attempt(context, request, false);
         }

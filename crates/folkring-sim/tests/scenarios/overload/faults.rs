@@ -217,7 +217,7 @@ fn gateways_resend_nothing_while_the_shards_do_not_sync() {
 fn large_cluster_recovers_from_the_loss_of_its_leader_and_every_twentieth_machine() {
     // The leader can take 1.6 times the ordinary load, so in a burst its backlog hardly shrinks. With seed 3, the proxies'
     // caches lag after the election.
-    for (seed, rate, max_recovery_ms) in [(0, ORDINARY_RATE, 1_000), (3, ORDINARY_RATE * 3 / 2, 2_000)] {
+    for (seed, rate, max_recovery_ms) in [(0, ORDINARY_RATE, 300), (3, ORDINARY_RATE * 3 / 2, 600)] {
         let mut run = LoadRun::start_large_cluster(seed, 10);
         run.set_cost(Role::Sequencer, LIMITING_COST_US);
         let (pause_ms, recovery_ms) = fail_leader_during_burst(run, rate, |run, leader_machine| {
@@ -232,7 +232,7 @@ fn large_cluster_recovers_from_the_loss_of_its_leader_and_every_twentieth_machin
                 cluster.map.list_write_gateways().into_iter().filter(|&gateway| cluster.is_running(gateway));
             run.fixture.gateways = running.collect();
         });
-        assert!(pause_ms <= 500 && recovery_ms <= max_recovery_ms);
+        assert!(pause_ms <= 100 && recovery_ms <= max_recovery_ms);
     }
 }
 
