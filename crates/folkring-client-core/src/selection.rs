@@ -10,7 +10,8 @@
 //! unless that is clearly slower.
 //!
 //! Only commits count, because a gateway that is cut off from its cluster still rejects stale proposals quickly.
-//! Hundreds of clients see the same events, so each draws its standby at random. See `journal/one-client.md`.
+//! Hundreds of clients see the same events, so each draws its standby at random, from another zone if possible.
+//! See `journal/one-client.md`.
 
 use std::collections::BTreeMap;
 
@@ -89,6 +90,8 @@ pub struct GatewaySelector {
     client_index: usize,
     preferred: Vec<usize>,
     others: Vec<usize>,
+    /// The gateways of one zone can fail together.
+    zones: BTreeMap<usize, u32>,
     active: usize,
     /// Equals `active` if the cluster has one gateway.
     standby: usize,
@@ -115,6 +118,7 @@ impl GatewaySelector {
             client_index,
             preferred,
             others,
+            zones: BTreeMap::new(),
             active,
             standby: active,
             is_reassigned: false,
@@ -145,6 +149,18 @@ impl GatewaySelector {
         } else if assigned != previous_assignment || !self.preferred.contains(&self.standby) {
             self.draw_standby();
         }
+    }
+
+    /// Sets the zone of each gateway whose zone is known.
+    pub fn set_zones(&mut self, zones: BTreeMap<usize, u32>) {
+        self.zones = zones;
+        if self.trial.is_none() && self.shares_active_zone(self.standby) {
+            self.draw_standby();
+        }
+    }
+
+    fn shares_active_zone(&self, gateway: usize) -> bool {
+        self.zones.get(&gateway).is_some_and(|zone| self.zones.get(&self.active) == Some(zone))
     }
 
     pub fn active(&self) -> usize {
@@ -309,10 +325,20 @@ impl GatewaySelector {
     fn draw_standby(&mut self) {
         let candidates = (self.preferred.iter().map(|&gateway| (false, gateway)))
             .chain(self.others.iter().map(|&gateway| (true, gateway)))
-            .filter(|&(_, gateway)| gateway != self.active);
-        let best = candidates.min_by_key(|(is_other, gateway)| {
-            (self.failure_times_us.get(gateway).copied(), *is_other, self.random.random::<u32>())
-        });
+            .filter(|&(_, gateway)| gateway != self.active)
+            .map(|(is_other, gateway)| {
+                (
+                    (
+                        self.failure_times_us.get(&gateway).copied(),
+                        is_other,
+                        self.shares_active_zone(gateway),
+                    ),
+                    gateway,
+                )
+            });
+        let best = Vec::from_iter(candidates)
+            .into_iter()
+            .min_by_key(|&(rank, _)| (rank, self.random.random::<u32>()));
         self.standby = best.map_or(self.active, |(_, gateway)| gateway);
         (self.trial, self.is_reassigned) = (None, false);
     }

@@ -5,6 +5,7 @@
 
 mod liveness;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
@@ -62,6 +63,7 @@ impl Gateway {
 struct Preferences {
     write_gateways: Vec<usize>,
     other_gateways: Vec<usize>,
+    zones: BTreeMap<usize, u32>,
     read_gateways: Vec<usize>,
     /// This client's gateway for feeds.
     feed_gateway: usize,
@@ -259,6 +261,9 @@ impl GatewayPool {
         let preferences = Preferences {
             write_gateways: writers,
             other_gateways: all,
+            zones: (list.endpoints.iter().zip(&list.zones))
+                .filter_map(|(url, &zone)| Some((*indexes.get(url.as_str())?, zone)))
+                .collect(),
             read_gateways: readers,
             feed_gateway,
         };
@@ -286,6 +291,11 @@ impl GatewayPool {
     pub fn list_write_gateways(&self) -> (Vec<usize>, Vec<usize>) {
         let preferences = lock_list(&self.preferences);
         (preferences.write_gateways.clone(), preferences.other_gateways.clone())
+    }
+
+    /// The zone of each listed gateway, by its index.
+    pub fn get_zones(&self) -> BTreeMap<usize, u32> {
+        lock_list(&self.preferences).zones.clone()
     }
 
     /// The gateways that are preferred for reads, in the cluster's order.

@@ -92,7 +92,8 @@ pub(crate) fn spawn_writer(
         .map_err(|error| Error::new(Reason::Unavailable, format!("cannot create a timer: {error}")))?;
     let (sender, submissions) = mpsc::unbounded_channel();
     let (list_version, (preferred, others)) = (pool.get_list_version(), pool.list_write_gateways());
-    let selector = GatewaySelector::new(pool.client_index, preferred, others, rand::random());
+    let mut selector = GatewaySelector::new(pool.client_index, preferred, others, rand::random());
+    selector.set_zones(pool.get_zones());
     let writer = Writer {
         scheduler: WriteScheduler::new(
             selector,
@@ -302,6 +303,7 @@ impl Writer {
         if std::mem::replace(&mut self.list_version, list_version) != list_version {
             let (preferred, others) = self.pool.list_write_gateways();
             self.scheduler.selector.set_gateways(preferred, others, now_us);
+            self.scheduler.selector.set_zones(self.pool.get_zones());
         }
         for (gateway, stream) in &mut self.streams {
             if stream.progress.poll_growth() {

@@ -3,6 +3,7 @@
 use folkring_api::v1;
 use folkring_host::addresses::{format_endpoint, list_endpoints};
 use folkring_host::token::{MAX_SUBJECT_BYTES, decode_expiry};
+use folkring_protocol::Role;
 use folkring_protocol::admin::AdminCommand;
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
 
@@ -29,6 +30,10 @@ impl Service {
                 .map(|machine_id| machine_id.0)
                 .collect(),
             endpoints: list_endpoints(&self.cluster, &map),
+            zones: map
+                .list_nodes(Role::Gateway)
+                .filter_map(|gateway| Some(map.get_zone(gateway)?.into()))
+                .collect(),
             cluster_time: self.core.estimate_log_time().map(folkring_api::Timestamp::from_unix_ms),
         })
     }

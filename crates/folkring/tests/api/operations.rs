@@ -14,6 +14,7 @@ fn lists_gateways_and_nodes() {
     for field in ["endpoints", "write_endpoints", "read_endpoints"] {
         assert_eq!(list[field], json!(CLUSTER.get_access().unwrap().endpoints), "{field}");
     }
+    assert_eq!(list["zones"], json!([0, 1, 2]));
     wait_until(|| {
         let status = api.get("/v1/cluster").expect_success();
         let nodes = status["machines"]

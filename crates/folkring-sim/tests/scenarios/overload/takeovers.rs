@@ -183,6 +183,31 @@ fn proxy_that_dies_or_pauses_keeps_the_p99_within_150_ms() {
     }
 }
 
+/// The followers of one failure domain can supply the storage of two zones, and one can be the other's alternate.
+#[test]
+fn two_followers_that_fail_together_cost_at_most_200_ms() {
+    for ranks in [[0, 1], [0, 3]] {
+        let mut run = start_run(0);
+        let cluster = &mut run.fixture.cluster;
+        let leader = cluster.find_leader().unwrap();
+        for follower in ranks.map(|rank| cluster.map.select_follower(rank, leader)) {
+            cut_power(cluster, cluster.hosts[&follower].machine_id);
+        }
+        let revision = cluster.log.get_last_revision();
+        run.offer_load(PEAK_RATE, 200);
+        let cluster = &run.fixture.cluster;
+        let mut gateways =
+            cluster.map.list_nodes(Role::Gateway).filter_map(|gateway| cluster.get_status(gateway));
+        assert!(
+            gateways.all(|status| status.revision.0 > revision.0 + 100),
+            "a feed stalls after ranks {ranks:?}"
+        );
+        let gap_ms = run.find_longest_gap_ms(run.now_ms - 200);
+        println!("followers {ranks:?} fail: gap {gap_ms} ms");
+        assert!(gap_ms <= 150);
+    }
+}
+
 #[test]
 fn zone_that_fails_costs_at_most_200_ms_and_its_return_no_refusal() {
     for zone in 0..3 {
