@@ -41,6 +41,10 @@ A machine starts a node only after it has saved a map that lists it. So if every
 **On real processes,** with 20 local machines: two storage machines were replaced, a post was acknowledged, and all machines but the current replicas' returned, most of them empty. Release af3ef0f continued without the post.
 The command now names the absent machines, and keeps the post once they run.
 
+**A bug that this uncovered.** On 40 local machines, returning machines whose only node had been replaced took 2 s, 13 s and more than 15 s to learn the map. Such a node asks a random peer twice a second on the bulk channel.
+The reply used the clearing channel, for which the peer had no connection, and it has no address for a removed node. So only the few peers that already had such a connection could answer. The simulator has no connections
+and could not show it. The reply is now `RequestedMap`, on the request's channel. The three machines then took at most 0.6 s.
+
 **Cost.** With three machines, one that is only down must now be declared lost, and copies its data again when it returns. In a large cluster every dead gateway machine must be named.
 The command takes `health_timeout_ms` longer if any node is absent: 2.1 s on four local machines.
 

@@ -122,8 +122,10 @@ impl Node {
                 }
                 return self.context.update_map(map);
             }
-            Message::Health { map_version, .. } if *map_version < self.context.map().version => {
-                self.context.send_message(from, Message::Map(self.context.map().clone()));
+            Message::RequestedMap(map) => return self.context.update_map(map),
+            Message::Health { map_version, nodes } if *map_version < self.context.map().version => {
+                let build_reply = if nodes.is_empty() { Message::RequestedMap } else { Message::Map };
+                self.context.send_message(from, build_reply(self.context.map().clone()));
             }
             _ => {}
         }

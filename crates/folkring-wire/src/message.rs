@@ -134,6 +134,9 @@ pub enum Message {
         nodes: Vec<NodeHealth>,
     },
     Map(Arc<ClusterMap>),
+    /// The reply to a `Health` without nodes. It uses that request's connection, because the sender may be absent from
+    /// this map, and then has no address.
+    RequestedMap(Arc<ClusterMap>),
     /// To any sequencer, which replies with its own view.
     GetStatus {
         tag: u64,
@@ -239,6 +242,7 @@ impl Message {
             | Self::Query { .. }
             | Self::QueryReply { .. }
             | Self::CancelQuery { .. }
+            | Self::RequestedMap(_)
             | Self::GetStatus { .. }
             | Self::Status { .. }
             | Self::LeaderState { .. }

@@ -39,7 +39,8 @@ fn gateway_that_is_cut_off_from_revocations_refuses_requests() {
         let gateway = fixture.gateways[0];
         fixture.intercept_messages(MessageFate::Drop, move |envelope| {
             envelope.to == gateway
-                && (carries_log(&envelope.message) || matches!(envelope.message, Message::Map(_)))
+                && (carries_log(&envelope.message)
+                    || matches!(envelope.message, Message::Map(_) | Message::RequestedMap(_)))
         });
         revoke_token(fixture);
         fixture.run_for(11 * SECOND);
@@ -52,7 +53,9 @@ fn gateway_that_restarts_with_an_old_map_serves_nothing_until_it_has_the_revocat
     run_scenario(|fixture| {
         let gateway = fixture.gateways[0];
         revoke_token(fixture);
-        fixture.intercept_messages(MessageFate::Drop, |envelope| matches!(envelope.message, Message::Map(_)));
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            matches!(envelope.message, Message::Map(_) | Message::RequestedMap(_))
+        });
         restart_with_first_map(fixture, gateway);
         fixture.run_for(SECOND);
         assert_refuses_until_recovery(fixture, gateway);
@@ -65,7 +68,9 @@ fn leader_sends_the_map_to_a_node_that_reaches_no_peer() {
         let gateway = fixture.gateways[0];
         revoke_token(fixture);
         fixture.cluster.network.set_filter(move |envelope| match envelope.message {
-            Message::Map(_) if envelope.to == gateway => MessageFate::DeliverAndHold,
+            Message::Map(_) | Message::RequestedMap(_) if envelope.to == gateway => {
+                MessageFate::DeliverAndHold
+            }
             _ if envelope.from == gateway => MessageFate::Drop,
             _ => MessageFate::Deliver,
         });
@@ -83,7 +88,7 @@ fn write_and_linearizable_read_fail_on_a_gateway_that_lacks_an_acknowledged_revo
         let drop_maps = |fixture: &mut Fixture, includes_proxies: bool| {
             let proxies = fixture.cluster.list_nodes(Role::Proxy);
             fixture.intercept_messages(MessageFate::Drop, move |envelope| match envelope.message {
-                Message::Map(_) => includes_proxies || envelope.to == gateway,
+                Message::Map(_) | Message::RequestedMap(_) => includes_proxies || envelope.to == gateway,
                 _ if includes_proxies && proxies.contains(&envelope.to) => carries_log(&envelope.message),
                 _ => envelope.to == gateway && carries_log(&envelope.message),
             })
@@ -133,7 +138,8 @@ fn gateway_that_missed_a_revocation_refuses_a_read_at_a_named_revision() {
         (fixture.build_read(None), fixture.build_read(Some(fixture.cluster.log.get_last_revision())));
     fixture.intercept_messages(MessageFate::Drop, move |envelope| {
         envelope.to == outdated
-            && (carries_log(&envelope.message) || matches!(envelope.message, Message::Map(_)))
+            && (carries_log(&envelope.message)
+                || matches!(envelope.message, Message::Map(_) | Message::RequestedMap(_)))
     });
     let command = AdminCommand::RevokeToken { token_id: "leaked".into(), expires_at: u64::MAX };
     fixture.execute_read(ReadRequest::Admin(command), Some(current)).unwrap();

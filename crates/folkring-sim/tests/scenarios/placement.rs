@@ -54,7 +54,8 @@ fn former_owner_of_a_slot_rejects_nothing_for_a_proxy_with_an_old_map() {
     run_configured_scenario(shorten_slot_moves, |fixture| {
         let proxies = fixture.cluster.list_nodes(Role::Proxy);
         fixture.intercept_messages(MessageFate::Drop, move |envelope| {
-            proxies.contains(&envelope.to) && matches!(envelope.message, Message::Map(_))
+            proxies.contains(&envelope.to)
+                && matches!(envelope.message, Message::Map(_) | Message::RequestedMap(_))
         });
         start_slot_moves(fixture);
         wait_for_slot_moves(fixture);

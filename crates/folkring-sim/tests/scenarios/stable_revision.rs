@@ -416,7 +416,10 @@ fn acknowledged_revocation_survives_the_loss_of_all_logs() {
                 fixture.intercept_messages(MessageFate::Drop, move |envelope| {
                     matches!(
                         envelope.message,
-                        Message::FromPublisher(_) | Message::FetchedLog { .. } | Message::Map(_)
+                        Message::FromPublisher(_)
+                            | Message::FetchedLog { .. }
+                            | Message::Map(_)
+                            | Message::RequestedMap(_)
                     ) && !sequencers.contains(&envelope.to)
                 });
             }

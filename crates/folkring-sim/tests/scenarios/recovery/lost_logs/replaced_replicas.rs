@@ -239,6 +239,22 @@ fn node_that_is_asked_for_its_map_requests_a_newer_one() {
     }
 }
 
+/// A real node cannot open a connection to a node that its map lacks.
+#[test]
+fn requested_map_returns_on_the_connection_of_its_request() {
+    let fixture = &mut create_fixture();
+    let (from, to) = (fixture.list_sequencers()[0], fixture.gateways[0]);
+    fixture.intercept_messages(MessageFate::Hold, |envelope| {
+        matches!(envelope.message, Message::Map(_) | Message::RequestedMap(_))
+    });
+    let message = Message::Health { map_version: 0, nodes: Vec::new() };
+    let expected = message.channel();
+    fixture.cluster.deliver_message(Envelope { from, to, message });
+    fixture.run_for(SECOND);
+    let replies = fixture.cluster.network.take_held_messages();
+    assert_eq!(Vec::from_iter(replies.iter().map(|reply| reply.message.channel())), [expected]);
+}
+
 /// While no shard has a majority, the command is acknowledged although only machines without replicas have its map.
 #[test]
 fn slot_move_that_no_replica_has_seen_is_kept() {
@@ -250,7 +266,9 @@ fn slot_move_that_no_replica_has_seen_is_kept() {
     let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
     fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
     // The command precedes the random exchange of maps between the nodes.
-    fixture.intercept_messages(MessageFate::Drop, |envelope| matches!(envelope.message, Message::Map(_)));
+    fixture.intercept_messages(MessageFate::Drop, |envelope| {
+        matches!(envelope.message, Message::Map(_) | Message::RequestedMap(_))
+    });
     let stopped_machines = lose_sequencer_machines(fixture);
     start_machines(fixture, &stopped_machines);
     recover_from_shards(fixture);
