@@ -18,7 +18,7 @@ pub trait ProgressModel: Model<State: Clone + Eq + Hash, Action: Clone + Debug> 
     fn is_goal(&self, state: &Self::State) -> bool;
 
     /// Whether progress may rely on `action`. That is false for a fault.
-    fn is_fair(&self, state: &Self::State, action: &Self::Action) -> bool;
+    fn is_fair(&self, action: &Self::Action) -> bool;
 }
 
 /// Requires that fair actions lead from every reachable state to a goal state. A counterexample is a shortest one.
@@ -42,7 +42,7 @@ pub fn search_progress<M: ProgressModel>(model: M) -> SearchResult {
                     *entry.insert(states.len() - 1)
                 }
             };
-            if model.is_fair(&state, &action) {
+            if model.is_fair(&action) {
                 fair_predecessors[next_index].push(index);
             }
         }

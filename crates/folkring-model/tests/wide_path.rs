@@ -210,3 +210,29 @@ mod hedged_write {
         }
     }
 }
+
+mod map_change {
+    use folkring_model::wide_path::map_change::{Guard, MapChangeModel};
+
+    use super::*;
+
+    #[test]
+    fn slot_move_is_safe_and_ends_with_every_guard() {
+        assert_no_counterexample("safety", search_breadth_first(MapChangeModel { removed_guard: None }));
+        assert_no_counterexample("progress", search_progress(MapChangeModel { removed_guard: None }));
+    }
+
+    #[test]
+    fn removing_any_guard_gives_a_counterexample() {
+        let create_model = |guard| MapChangeModel { removed_guard: Some(guard) };
+        for (guard, property) in [
+            (Guard::MoveTouchesBothShards, "the slot's owner has every shown write"),
+            (Guard::MoveTouchesBothShards, "a replaced version exists"),
+            (Guard::ReplyAwaitsShard, "an acknowledged map is kept"),
+        ] {
+            assert_counterexample(guard, search_violation(create_model(guard), property));
+        }
+        let guard = Guard::MapWithoutTransactions;
+        assert_counterexample(guard, search_progress(create_model(guard)));
+    }
+}

@@ -7,11 +7,13 @@
 //! |---|---|---|
 //! | [`thin_leader`] | Decisions from keys and partitioned caches equal those of a serial book. | A write that a reply has shown stays in the log. |
 //! | [`stable_prefix`] | A recovery keeps what replies have shown, and leaves a serial history. | The log is serial, and shards receive the same bytes. |
+//! | [`map_change`] | That also holds across a slot move, and a map cannot stop the replicas. | The same |
 //! | [`stripe`] | Shards receive the same bytes of an ordered body, or a recovery continues without it. | A recovery may start at any time. |
 //! | [`hedged_write`] | `REFUSED` means that no copy commits. | An id commits at most once. |
 
 mod book;
 pub mod hedged_write;
+pub mod map_change;
 pub mod stable_prefix;
 pub mod stripe;
 pub mod thin_leader;

@@ -334,7 +334,7 @@ impl ProgressModel for StripeModel {
         state.has_passed_later_entry
     }
 
-    fn is_fair(&self, _: &State, action: &Action) -> bool {
+    fn is_fair(&self, action: &Action) -> bool {
         use Action::*;
         !matches!(action, LosePower(_) | LoseDisk(_) | DamageBody(_) | StopServer(_) | CrashProxy | Failover)
     }

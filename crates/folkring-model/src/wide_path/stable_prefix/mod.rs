@@ -430,7 +430,7 @@ impl ProgressModel for StablePrefixModel {
         state.stable_revision == self.log_length && (1..=self.log_length).all(is_answered)
     }
 
-    fn is_fair(&self, _: &State, _: &Action) -> bool {
+    fn is_fair(&self, _: &Action) -> bool {
         true
     }
 }
