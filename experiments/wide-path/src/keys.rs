@@ -4,12 +4,12 @@
 //! post, and for an `EXACT` loop whose legs are valid until `valid_until` and name no version after `validated_at`. A short leg
 //! states only the filled quantity that results. Any other candidate is *full*, and has its validated states and operations.
 
-use folkring_book::varint::{append_varints, take_varint};
 use folkring_book::{OfferId, Revision, StateOperation, UnixMillis, VersionCheck};
 use smallvec::SmallVec;
 
 use crate::candidate::{Candidate, CandidateOffer, IdKey, Kind, Terms};
 use crate::offer_codec::append_operation;
+use crate::values::{ValueReader, ValueWriter, Values};
 
 /// In a tag. The highest value means that the count is the candidate's first value.
 const OFFER_COUNT_MASK: u8 = 15;
@@ -40,7 +40,7 @@ pub struct KeyBatch {
     pub(crate) id_keys: Vec<IdKey>,
     /// Distances below `max_offer_id`, of `offer_id_width` bytes each. Padding lets the last one be read as eight bytes.
     offer_ids: Vec<u8>,
-    pub(crate) values: Vec<u8>,
+    pub(crate) values: Values,
 }
 
 /// The filled quantity after `offer`, if that is a short leg.
@@ -72,13 +72,15 @@ pub fn encode_keys(candidates: &[Candidate], valid_until: UnixMillis) -> KeyBatc
             .extend_from_slice(&(max_offer_id.0 - offer_id.0).to_le_bytes()[..batch.offer_id_width]);
     }
     batch.offer_ids.resize(batch.offer_ids.len() + size_of::<u64>() - batch.offer_id_width, 0);
-    candidates.iter().for_each(|candidate| batch.append_candidate(candidate));
-    batch
+    let mut writer = ValueWriter::default();
+    candidates.iter().for_each(|candidate| batch.append_candidate(&mut writer, candidate));
+    KeyBatch { values: writer.take_values(), ..batch }
 }
 
 impl KeyBatch {
     fn append_candidate(
         &mut self,
+        writer: &mut ValueWriter,
         Candidate { kind, id_keys, recorded_id_count, offers, replaced_terms, .. }: &Candidate,
     ) {
         let id_counts = (id_keys.len(), *recorded_id_count);
@@ -96,15 +98,17 @@ impl KeyBatch {
         let tag_count = offers.len().min(OFFER_COUNT_MASK.into()) as u8;
         self.tags.push((form as u8) << FORM_SHIFT | (id_index as u8) << ID_COUNT_SHIFT | tag_count);
         self.id_keys.extend_from_slice(id_keys);
-        append_varints(&mut self.values, (tag_count == OFFER_COUNT_MASK).then_some(offers.len() as u64));
+        writer.append_if(tag_count == OFFER_COUNT_MASK, offers.len() as u64);
         match short_fills {
-            Some(filled_quantities) => append_varints(&mut self.values, filled_quantities),
+            Some(filled_quantities) => {
+                filled_quantities.into_iter().for_each(|quantity| writer.append_integers([quantity]))
+            }
             None => offers.iter().for_each(|CandidateOffer { offer_id, state, operation }| {
-                append_operation(&mut self.values, *offer_id, state, *operation, self.validated_at);
+                append_operation(writer, *offer_id, state, *operation, self.validated_at);
             }),
         }
         if form == Form::FullWithTerms {
-            replaced_terms.append_to(&mut self.values);
+            replaced_terms.append_to(writer);
         }
     }
 
@@ -114,7 +118,7 @@ impl KeyBatch {
 
     /// The bytes of the tags, the id keys, the offer ids and the values.
     pub fn count_column_bytes(&self) -> [usize; 4] {
-        [self.tags.len(), size_of_val(&self.id_keys[..]), self.offer_ids.len(), self.values.len()]
+        [self.tags.len(), size_of_val(&self.id_keys[..]), self.offer_ids.len(), self.values.count_bytes()]
     }
 
     pub(crate) fn list_offer_ids(&self) -> impl Iterator<Item = OfferId> {
@@ -126,10 +130,10 @@ impl KeyBatch {
 
 /// Returns the form, the entry of [`ID_COUNTS`] and the number of offers.
 #[inline(always)]
-pub(crate) fn decode_tag(tag: u8, values: &mut &[u8]) -> (Form, (usize, usize), usize) {
+pub(crate) fn decode_tag(tag: u8, reader: &mut ValueReader) -> (Form, (usize, usize), usize) {
     let form = [Form::Short, Form::Full, Form::FullWithTerms, Form::CheckId][usize::from(tag >> FORM_SHIFT)];
     let offer_count = match tag & OFFER_COUNT_MASK {
-        OFFER_COUNT_MASK => take_varint(values) as usize,
+        OFFER_COUNT_MASK => reader.take_integer() as usize,
         count => count.into(),
     };
     (form, ID_COUNTS[usize::from(tag >> ID_COUNT_SHIFT & 3)], offer_count)
@@ -141,17 +145,18 @@ impl Terms {
     }
 
     /// Each field has its length plus 1, or 0 if it is absent.
-    pub(crate) fn append_to(&self, buffer: &mut Vec<u8>) {
+    pub(crate) fn append_to(&self, writer: &mut ValueWriter) {
         for field in &self.0 {
-            append_varints(buffer, [field.as_ref().map_or(0, |bytes| bytes.len() as u64 + 1)]);
-            buffer.extend_from_slice(field.as_deref().unwrap_or_default());
+            writer.append_integers([field.as_ref().map_or(0, |bytes| bytes.len() as u64 + 1)]);
+            writer.append_string(field.as_deref().unwrap_or_default());
         }
     }
 
-    pub(crate) fn take_from(bytes: &mut &[u8]) -> Self {
-        Self([(); 2].map(|()| {
-            let length = take_varint(bytes).checked_sub(1)? as usize;
-            Some(SmallVec::from_slice(bytes.split_off(..length).expect("a field has its stated length")))
-        }))
+    pub(crate) fn take_from(reader: &mut ValueReader) -> Self {
+        let mut take_field = || {
+            let length = reader.take_integer().checked_sub(1)?;
+            Some(SmallVec::from_slice(reader.take_string(length as usize)))
+        };
+        Self([take_field(), take_field()])
     }
 }

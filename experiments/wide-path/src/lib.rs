@@ -14,3 +14,4 @@ mod offer_codec;
 pub mod outcome;
 pub mod serial_book;
 pub mod trace;
+pub mod values;

@@ -1,26 +1,27 @@
-//! The bytes of an offer's state and operation. What is usual takes none, and versions are distances from a base revision.
+//! The values of an offer's state and operation. What is usual takes none, and versions are distances from a base revision.
 
-use folkring_book::varint::{append_varint_if, append_varints, take_varint, take_varint_if};
 use folkring_book::{OfferId, OfferState, Revision, StateEdit, StateOperation, VersionCheck};
 
-const IS_EDITED: u8 = 1;
+use crate::values::{ValueReader, ValueWriter};
+
+const IS_EDITED: u64 = 1;
 /// The version differs from `terms_version`.
-const HAS_VERSION: u8 = 2;
-const HAS_FILLED_QUANTITY: u8 = 4;
-const HAS_LOT_SIZE: u8 = 8;
+const HAS_VERSION: u64 = 2;
+const HAS_FILLED_QUANTITY: u64 = 4;
+const HAS_LOT_SIZE: u64 = 8;
 /// The minimum fill, the expiry and the status follow.
-const HAS_REST: u8 = 16;
+const HAS_REST: u64 = 16;
 /// The remaining bits of the flags belong to the caller.
 const TAG_SHIFT: u32 = 5;
 
-const CANCEL: u8 = 0;
-const OWNER_FILL: u8 = 1;
+const CANCEL: u64 = 0;
+const OWNER_FILL: u64 = 1;
 /// An edit that replaces only wants or the client reference.
-const TERMS_EDIT: u8 = 2;
-const EXACT_SPEND: u8 = 3;
+const TERMS_EDIT: u64 = 2;
 /// Both name a version that the validated state accepts, so the version itself is omitted.
-const SAME_TERMS_SPEND: u8 = 4;
-const OTHER_OPERATION: u8 = 5;
+const EXACT_SPEND: u64 = 3;
+const SAME_TERMS_SPEND: u64 = 4;
+const OTHER_OPERATION: u64 = 5;
 
 pub fn encode_distance(revision: Revision, base: Revision) -> u64 {
     let distance = revision.0.wrapping_sub(base.0) as i64;
@@ -31,12 +32,15 @@ pub fn decode_distance(value: u64, base: Revision) -> Revision {
     Revision(base.0.wrapping_add(value >> 1 ^ (value & 1).wrapping_neg()))
 }
 
-fn take_byte(bytes: &mut &[u8]) -> u8 {
-    *bytes.split_off_first().expect("a flags byte follows")
-}
-
-/// `tag` has three bits.
-pub fn append_state(buffer: &mut Vec<u8>, tag: u8, offer_id: OfferId, state: &OfferState, base: Revision) {
+/// A `tag` of three bits takes no byte.
+#[inline(always)]
+pub fn append_state(
+    writer: &mut ValueWriter,
+    tag: u64,
+    offer_id: OfferId,
+    state: &OfferState,
+    base: Revision,
+) {
     let (is_edited, has_version) =
         (state.terms_version != offer_id.post_revision(), state.version != state.terms_version);
     let has_rest = state.minimum_fill != 0 || state.expires_at.is_some() || !state.is_open();
@@ -47,42 +51,39 @@ pub fn append_state(buffer: &mut Vec<u8>, tag: u8, offer_id: OfferId, state: &Of
         (HAS_LOT_SIZE, state.lot_size != 0),
         (HAS_REST, has_rest),
     ];
-    buffer.push(flags.iter().fold(tag << TAG_SHIFT, |all, &(flag, is_set)| all | (flag * u8::from(is_set))));
-    append_varints(buffer, [state.quantity]);
-    append_varint_if(buffer, is_edited, encode_distance(state.terms_version, base));
-    append_varint_if(buffer, has_version, encode_distance(state.version, base));
-    append_varint_if(buffer, state.filled_quantity != 0, state.filled_quantity);
-    append_varint_if(buffer, state.lot_size != 0, state.lot_size);
+    let flags = flags.iter().fold(tag << TAG_SHIFT, |all, &(flag, is_set)| all | (flag * u64::from(is_set)));
+    writer.append_integers([flags, state.quantity]);
+    writer.append_if(is_edited, encode_distance(state.terms_version, base));
+    writer.append_if(has_version, encode_distance(state.version, base));
+    writer.append_if(state.filled_quantity != 0, state.filled_quantity);
+    writer.append_if(state.lot_size != 0, state.lot_size);
     if has_rest {
-        postcard::to_io(&(state.minimum_fill, state.expires_at, state.status), buffer)
-            .expect("a Vec accepts every write");
+        writer.append_serialized(&(state.minimum_fill, state.expires_at, state.status));
     }
 }
 
 /// Returns the tag and the state.
 #[inline(always)]
-pub fn take_state(bytes: &mut &[u8], offer_id: OfferId, base: Revision) -> (u8, OfferState) {
-    let flags = take_byte(bytes);
-    let quantity = take_varint(bytes);
-    let mut take_revision = |flag: u8, default: Revision| {
-        let distance = take_varint_if(bytes, flags & flag != 0);
-        std::hint::select_unpredictable(flags & flag != 0, decode_distance(distance, base), default)
+pub fn take_state(reader: &mut ValueReader, offer_id: OfferId, base: Revision) -> (u64, OfferState) {
+    let (flags, quantity) = (reader.take_integer(), reader.take_integer());
+    let terms_distance =
+        reader.take_if(flags & IS_EDITED != 0, encode_distance(offer_id.post_revision(), base));
+    let mut state = OfferState {
+        terms_version: decode_distance(terms_distance, base),
+        version: decode_distance(reader.take_if(flags & HAS_VERSION != 0, terms_distance), base),
+        quantity,
+        filled_quantity: reader.take_if(flags & HAS_FILLED_QUANTITY != 0, 0),
+        lot_size: reader.take_if(flags & HAS_LOT_SIZE != 0, 0),
+        ..OfferState::default()
     };
-    let terms_version = take_revision(IS_EDITED, offer_id.post_revision());
-    let version = take_revision(HAS_VERSION, terms_version);
-    let [filled_quantity, lot_size] =
-        [HAS_FILLED_QUANTITY, HAS_LOT_SIZE].map(|flag| take_varint_if(bytes, flags & flag != 0));
-    let mut state =
-        OfferState { version, terms_version, quantity, filled_quantity, lot_size, ..OfferState::default() };
     if flags & HAS_REST != 0 {
-        ((state.minimum_fill, state.expires_at, state.status), *bytes) =
-            postcard::take_from_bytes(bytes).expect("HAS_REST announces three fields");
+        (state.minimum_fill, state.expires_at, state.status) = reader.take_serialized();
     }
     (flags >> TAG_SHIFT, state)
 }
 
 pub fn append_operation(
-    buffer: &mut Vec<u8>,
+    writer: &mut ValueWriter,
     offer_id: OfferId,
     state: &OfferState,
     operation: StateOperation,
@@ -103,34 +104,33 @@ pub fn append_operation(
         }
         _ => (OTHER_OPERATION, None),
     };
-    append_state(buffer, tag, offer_id, state, base);
-    append_varints(buffer, quantity);
+    append_state(writer, tag, offer_id, state, base);
+    writer.append_if(quantity.is_some(), quantity.unwrap_or(0));
     if tag == OTHER_OPERATION {
-        postcard::to_io(&operation, buffer).expect("a Vec accepts every write");
+        writer.append_serialized(&operation);
     }
 }
 
 /// The operation succeeds and fails on the same later states as the encoded one, but a leg may name another version.
 #[inline(always)]
-pub fn take_operation(bytes: &mut &[u8], offer_id: OfferId, base: Revision) -> (OfferState, StateOperation) {
-    let (tag, state) = take_state(bytes, offer_id, base);
+pub fn take_operation(
+    reader: &mut ValueReader,
+    offer_id: OfferId,
+    base: Revision,
+) -> (OfferState, StateOperation) {
+    let (tag, state) = take_state(reader, offer_id, base);
     let mut take_spend = |version_check| StateOperation::Spend {
         version: state.version,
         version_check,
-        quantity: take_varint(bytes),
+        quantity: reader.take_integer(),
     };
     let operation = match tag {
         EXACT_SPEND => take_spend(VersionCheck::Exact),
         SAME_TERMS_SPEND => take_spend(VersionCheck::SameTerms),
         CANCEL => StateOperation::Cancel,
-        OWNER_FILL => StateOperation::OwnerFill { quantity: take_varint(bytes) },
+        OWNER_FILL => StateOperation::OwnerFill { quantity: reader.take_integer() },
         TERMS_EDIT => StateOperation::Edit(StateEdit::default()),
-        _ => {
-            let operation;
-            (operation, *bytes) =
-                postcard::take_from_bytes(bytes).expect("OTHER_OPERATION announces an operation");
-            operation
-        }
+        _ => reader.take_serialized(),
     };
     (state, operation)
 }

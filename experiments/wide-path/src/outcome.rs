@@ -5,12 +5,12 @@
 //! transaction and a proxy builds the result from the same function.
 
 use folkring_book::limits::MAX_LEG_COUNT;
-use folkring_book::varint::{append_varints, take_varint};
 use folkring_book::{OfferId, OfferState, OfferStatus, Rejection, Revision, StateOperation, UnixMillis};
 use smallvec::SmallVec;
 
 use crate::candidate::{Candidate, Terms};
 use crate::offer_codec::{append_state, decode_distance, encode_distance, take_state};
+use crate::values::{ValueReader, ValueWriter, Values};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
@@ -71,8 +71,8 @@ impl Update {
 pub struct Outcomes {
     /// Its transactions have the revisions after this one.
     pub previous_revision: Revision,
-    /// Each exception follows the number of candidates since the previous one.
-    pub exceptions: Vec<u8>,
+    /// Each exception follows the number of candidates since the previous one, and a last number ends the sequence.
+    pub exceptions: Values,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -87,49 +87,65 @@ pub struct Resolution {
     pub inherited_terms: Terms,
 }
 
-impl Outcomes {
+/// Builds the [`Outcomes`] of one body after another.
+#[derive(Default)]
+pub(crate) struct OutcomeWriter {
+    pub previous_revision: Revision,
+    /// Since the last exception.
+    pub usual_count: u64,
+    values: ValueWriter,
+}
+
+impl OutcomeWriter {
     /// `updates` has the index of each overwritten offer in its candidate.
-    pub(crate) fn append_exception(
+    #[inline]
+    pub fn append_exception(
         &mut self,
-        usual_count: u64,
         decision: Decision,
         updates: &[(usize, OfferId, Update)],
         terms: Option<&Terms>,
     ) {
-        let (buffer, base) = (&mut self.exceptions, self.previous_revision);
+        let (writer, base) = (&mut self.values, self.previous_revision);
         let head = decision as u64
             | (HAS_TERMS * u64::from(terms.is_some()))
             | (updates.len() as u64) << UPDATE_COUNT_SHIFT;
-        append_varints(buffer, [usual_count, head]);
+        writer.append_integers([std::mem::take(&mut self.usual_count), head]);
         for &(offer_index, offer_id, ref update) in updates {
-            append_varints(
-                buffer,
-                [(offer_index as u64) << 1 | u64::from(matches!(update, Update::State(_)))],
-            );
+            let index_value = (offer_index as u64) << 1;
             match update {
                 &Update::Fill { version, filled_quantity } => {
-                    append_varints(buffer, [encode_distance(version, base), filled_quantity]);
+                    writer.append_integers([index_value, encode_distance(version, base), filled_quantity]);
                 }
-                Update::State(state) => append_state(buffer, 0, offer_id, state, base),
+                Update::State(state) => {
+                    writer.append_integers([index_value | 1]);
+                    append_state(writer, 0, offer_id, state, base);
+                }
             }
         }
-        terms.inspect(|terms| terms.append_to(buffer));
+        terms.inspect(|terms| terms.append_to(writer));
     }
 
+    pub fn take_outcomes(&mut self) -> Outcomes {
+        self.values.append_integers([std::mem::take(&mut self.usual_count)]);
+        Outcomes { previous_revision: self.previous_revision, exceptions: self.values.take_values() }
+    }
+}
+
+impl Outcomes {
     /// `candidates` are those of the body, and `log_time` is that of the entry.
     pub fn resolve_candidates(&self, candidates: &[Candidate], log_time: UnixMillis) -> Vec<Resolution> {
-        let (mut bytes, mut revision) = (&self.exceptions[..], self.previous_revision);
-        let take_usual_count =
-            |bytes: &mut &[u8]| if bytes.is_empty() { u64::MAX } else { take_varint(bytes) };
-        let mut usual_count = take_usual_count(&mut bytes);
+        let (mut buffer, mut revision) = (Vec::new(), self.previous_revision);
+        let mut reader = self.exceptions.create_reader(&mut buffer);
+        let mut usual_count = reader.take_integer();
         let resolve_next = |candidate: &Candidate| {
-            let mut states = SmallVec::from_iter(candidate.offers.iter().map(|offer| offer.state));
+            let mut states =
+                SmallVec::<[_; MAX_LEG_COUNT]>::from_iter(candidate.offers.iter().map(|offer| offer.state));
             let (mut decision, mut terms) = (Decision::Commit, Terms::default());
             if usual_count > 0 {
                 usual_count -= 1;
             } else {
-                (decision, terms) = self.take_exception(&mut bytes, candidate, &mut states);
-                usual_count = take_usual_count(&mut bytes);
+                (decision, terms) = self.take_exception(&mut reader, candidate, &mut states);
+                usual_count = reader.take_integer();
             }
             let resolution = resolve_candidate(candidate, decision, &states, revision, log_time);
             revision = resolution.revision;
@@ -140,23 +156,23 @@ impl Outcomes {
 
     fn take_exception(
         &self,
-        bytes: &mut &[u8],
+        reader: &mut ValueReader,
         candidate: &Candidate,
-        states: &mut SmallVec<[OfferState; MAX_LEG_COUNT]>,
+        states: &mut [OfferState],
     ) -> (Decision, Terms) {
-        let (head, base) = (take_varint(bytes), self.previous_revision);
+        let (head, base) = (reader.take_integer(), self.previous_revision);
         for _ in 0..head >> UPDATE_COUNT_SHIFT {
-            let value = take_varint(bytes);
-            let offer_index = (value >> 1) as usize;
-            let update = if value & 1 == 1 {
-                Update::State(take_state(bytes, candidate.offers[offer_index].offer_id, base).1)
+            let index_value = reader.take_integer();
+            let offer_index = (index_value >> 1) as usize;
+            let update = if index_value & 1 == 1 {
+                Update::State(take_state(reader, candidate.offers[offer_index].offer_id, base).1)
             } else {
-                let version = decode_distance(take_varint(bytes), base);
-                Update::Fill { version, filled_quantity: take_varint(bytes) }
+                let version = decode_distance(reader.take_integer(), base);
+                Update::Fill { version, filled_quantity: reader.take_integer() }
             };
             states[offer_index] = update.apply_to(states[offer_index]);
         }
-        let terms = if head & HAS_TERMS != 0 { Terms::take_from(bytes) } else { Terms::default() };
+        let terms = if head & HAS_TERMS != 0 { Terms::take_from(reader) } else { Terms::default() };
         (DECISIONS[(head % HAS_TERMS) as usize], terms)
     }
 }

@@ -287,7 +287,11 @@ fn inherited_terms_of_one_batch_are_bounded() {
         resolutions.iter().filter(|resolution| resolution.decision == Decision::Commit).count(),
         1 + 16
     );
-    assert!(outcomes.exceptions.len() < 260 << 10, "the exceptions have {} bytes", outcomes.exceptions.len());
+    assert!(
+        outcomes.exceptions.count_bytes() < 260 << 10,
+        "the exceptions have {} bytes",
+        outcomes.exceptions.count_bytes()
+    );
 }
 
 #[test]

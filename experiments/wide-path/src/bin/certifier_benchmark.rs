@@ -180,7 +180,7 @@ fn run_checked_pass(
                 replay.posted_ids.insert((copy, recorded_id), offer_id);
             }
         }
-        totals.outcome_bytes += outcomes.exceptions.len();
+        totals.outcome_bytes += outcomes.exceptions.count_bytes();
         totals.batches.push(batch);
         past_revisions.pop_front();
         past_revisions.push_back(replay.book.revision());

@@ -6,14 +6,14 @@
 mod table;
 mod window;
 
-use folkring_book::varint::take_varint;
 use folkring_book::{OfferId, OfferState, Revision, SLOT_COUNT, Slot, StateOperation, UnixMillis};
 
 use self::window::{Evicted, Mark, RecentEdits, Window};
 use crate::candidate::{IdKey, Terms};
 use crate::keys::{Form, KeyBatch, decode_tag};
 use crate::offer_codec::take_operation;
-use crate::outcome::{Decision, Outcomes, Update};
+use crate::outcome::{Decision, OutcomeWriter, Outcomes, Update};
+use crate::values::ValueReader;
 
 /// A small candidate can inherit large terms. Beyond this size per batch it is validated again, which bounds the entry.
 const MAX_INHERITED_BYTES: usize = 256 << 10;
@@ -28,7 +28,6 @@ pub struct Conditions<'a> {
 }
 
 /// One candidate's part of the columns.
-#[derive(Clone, Copy)]
 struct Keys<'a> {
     id_keys: &'a [IdKey],
     /// Those that a commit records.
@@ -45,12 +44,14 @@ pub struct Certifier {
     edits: RecentEdits,
     /// By shard: the last revision that touches it.
     pub shard_revisions: Vec<Revision>,
-    /// By slot: the number of writes.
+    /// By slot: the number of writes, which wraps.
     pub slot_loads: Box<[u32; SLOT_COUNT]>,
     inherited_bytes: usize,
+    has_fenced_shard: bool,
+    outcomes: OutcomeWriter,
     offer_ids: Vec<OfferId>,
-    /// These four describe the current candidate.
-    filled_quantities: Vec<u64>,
+    integers: Vec<u64>,
+    /// These three describe the current candidate.
     operations: Vec<(OfferState, StateOperation)>,
     updates: Vec<(usize, OfferId, Update)>,
     inherited_terms: Option<Terms>,
@@ -73,7 +74,9 @@ impl Certifier {
             slot_loads: Box::new([0; SLOT_COUNT]),
             inherited_bytes: 0,
             offer_ids: Vec::new(),
-            filled_quantities: Vec::new(),
+            integers: Vec::new(),
+            has_fenced_shard: false,
+            outcomes: OutcomeWriter::default(),
             operations: Vec::new(),
             updates: Vec::new(),
             inherited_terms: None,
@@ -81,28 +84,25 @@ impl Certifier {
     }
 
     pub fn certify_batch(&mut self, batch: &KeyBatch, conditions: &Conditions) -> Outcomes {
-        let mut outcomes = Outcomes {
-            previous_revision: self.revision,
-            exceptions: Vec::with_capacity(4 * batch.tags.len()),
-        };
+        self.outcomes.previous_revision = self.revision;
         self.window.add_mark(self.revision);
         let Some(mark) =
             self.window.find_mark(batch.validated_at).filter(|_| conditions.log_time <= batch.valid_until)
         else {
-            batch.tags.iter().for_each(|_| outcomes.append_exception(0, Decision::Revalidate, &[], None));
-            return outcomes;
+            batch.tags.iter().for_each(|_| self.outcomes.append_exception(Decision::Revalidate, &[], None));
+            return self.outcomes.take_outcomes();
         };
-        let mut all_offer_ids = std::mem::take(&mut self.offer_ids);
+        let (mut all_offer_ids, mut integers) =
+            (std::mem::take(&mut self.offer_ids), std::mem::take(&mut self.integers));
         all_offer_ids.clear();
         all_offer_ids.extend(batch.list_offer_ids());
         self.window.prefetch_keys(&batch.id_keys, &all_offer_ids, mark);
         let (mut id_keys, mut offer_ids, mut values) =
-            (&batch.id_keys[..], &all_offer_ids[..], &batch.values[..]);
-        let mut usual_count = 0;
-        self.inherited_bytes = 0;
+            (&batch.id_keys[..], &all_offer_ids[..], batch.values.create_reader(&mut integers));
+        (self.inherited_bytes, self.has_fenced_shard) = (0, conditions.is_fenced.contains(&true));
         for &tag in &batch.tags {
             let (form, (id_count, recorded_id_count), offer_count) = decode_tag(tag, &mut values);
-            let keys = Keys {
+            let keys = &Keys {
                 recorded_keys: &id_keys[..recorded_id_count],
                 id_keys: id_keys.split_off(..id_count).expect("the column has id_count keys"),
                 offer_ids: offer_ids.split_off(..offer_count).expect("the column has offer_count ids"),
@@ -115,25 +115,20 @@ impl Certifier {
                 Form::CheckId => self.check_ids(keys).and(Err(Decision::Reject)),
             };
             if result.is_ok() && self.updates.is_empty() {
-                usual_count += 1;
+                self.outcomes.usual_count += 1;
                 continue;
             }
             let (decision, terms) = (result.err().unwrap_or(Decision::Commit), self.inherited_terms.take());
-            outcomes.append_exception(
-                std::mem::take(&mut usual_count),
-                decision,
-                &self.updates,
-                terms.as_ref(),
-            );
+            self.outcomes.append_exception(decision, &self.updates, terms.as_ref());
             self.updates.clear();
         }
-        self.offer_ids = all_offer_ids;
-        outcomes
+        (self.offer_ids, self.integers) = (all_offer_ids, integers);
+        self.outcomes.take_outcomes()
     }
 
     /// The ids come before the offers, because the retry of a committed request conflicts with its own writes.
     #[inline(always)]
-    fn check_ids(&self, keys: Keys) -> Result<(), Decision> {
+    fn check_ids(&self, keys: &Keys) -> Result<(), Decision> {
         let is_written = keys.id_keys.iter().any(|&key| self.window.may_have_id(key, keys.mark));
         if is_written { Err(Decision::Revalidate) } else { Ok(()) }
     }
@@ -141,12 +136,11 @@ impl Certifier {
     #[inline(always)]
     fn certify_short(
         &mut self,
-        keys: Keys,
-        values: &mut &[u8],
+        keys: &Keys,
+        values: &mut ValueReader,
         conditions: &Conditions,
     ) -> Result<(), Decision> {
-        self.filled_quantities.clear();
-        self.filled_quantities.extend(keys.offer_ids.iter().map(|_| take_varint(values)));
+        let filled_quantities = values.take_integers(keys.offer_ids.len());
         self.check_ids(keys)?;
         for (offer_index, &offer_id) in keys.offer_ids.iter().enumerate() {
             if let Some(update) = self.window.find_update(offer_id, keys.mark, keys.validated_at)? {
@@ -156,7 +150,7 @@ impl Certifier {
         }
         let revision =
             self.assign_revision(keys.recorded_keys, keys.offer_ids.iter().copied(), conditions)?;
-        for (&offer_id, &filled_quantity) in keys.offer_ids.iter().zip(&self.filled_quantities) {
+        for (&offer_id, &filled_quantity) in keys.offer_ids.iter().zip(filled_quantities) {
             self.window.record_leg(offer_id, revision, filled_quantity);
         }
         Ok(())
@@ -164,9 +158,9 @@ impl Certifier {
 
     fn certify_full(
         &mut self,
-        keys: Keys,
+        keys: &Keys,
         form: Form,
-        values: &mut &[u8],
+        values: &mut ValueReader,
         conditions: &Conditions,
     ) -> Result<(), Decision> {
         let mut operations = std::mem::take(&mut self.operations);
@@ -184,7 +178,7 @@ impl Certifier {
     #[inline(always)]
     fn commit_operations(
         &mut self,
-        keys: Keys,
+        keys: &Keys,
         operations: &mut [(OfferState, StateOperation)],
         terms: Terms,
         conditions: &Conditions,
@@ -262,17 +256,22 @@ impl Certifier {
         offer_ids: impl Iterator<Item = OfferId> + Clone,
         conditions: &Conditions,
     ) -> Result<Revision, Decision> {
-        let slots = id_keys.iter().map(|key| key.slot()).chain(offer_ids.map(OfferId::slot));
+        let mut slots = id_keys.iter().map(|key| key.slot()).chain(offer_ids.clone().map(OfferId::slot));
         let get_shard_index = |slot: Slot| usize::from(conditions.slot_owners[slot.index()]);
-        if slots.clone().any(|slot| conditions.is_fenced[get_shard_index(slot)]) {
+        if self.has_fenced_shard && slots.any(|slot| conditions.is_fenced[get_shard_index(slot)]) {
             return Err(Decision::Refuse);
         }
         self.revision = self.revision.next();
-        slots.for_each(|slot| {
+        let mut record_slot = |slot: Slot| {
             self.shard_revisions[get_shard_index(slot)] = self.revision;
-            self.slot_loads[slot.index()] = self.slot_loads[slot.index()].saturating_add(1);
-        });
-        id_keys.iter().for_each(|&key| self.window.record_id(key));
+            let load = &mut self.slot_loads[slot.index()];
+            *load = load.wrapping_add(1);
+        };
+        offer_ids.for_each(|offer_id| record_slot(offer_id.slot()));
+        for &key in id_keys {
+            record_slot(key.slot());
+            self.window.record_id(key);
+        }
         Ok(self.revision)
     }
 }

@@ -4,18 +4,9 @@
 //! which answers for every key that the set lacks. Keys with the same tag share a way, which answers for all of them.
 
 use rustix::mm::{Advice, madvise};
+use wide::{i16x8, i32x8};
 
 const WAY_COUNT: usize = 8;
-
-/// By way: the ways up to it.
-const SHIFT_MASKS: [[u32; WAY_COUNT]; WAY_COUNT] = {
-    let (mut masks, mut index) = ([[0; WAY_COUNT]; WAY_COUNT], 0);
-    while index < WAY_COUNT * WAY_COUNT {
-        masks[index / WAY_COUNT][index % WAY_COUNT] = create_mask(index % WAY_COUNT <= index / WAY_COUNT);
-        index += 1;
-    }
-    masks
-};
 
 /// It wraps. A way that is unused for 2^32 writes then looks new for a moment, which only causes another validation.
 pub(super) type Sequence = u32;
@@ -35,33 +26,37 @@ pub(super) fn allocate_huge_pages<V: Clone + Default>(length: usize) -> Vec<V> {
     values
 }
 
-/// The compiler turns arithmetic on masks into vector instructions.
-const fn create_mask(is_set: bool) -> u32 {
-    (is_set as u32).wrapping_neg()
-}
-
+/// The ways are at the indexes from 1 on, so that the first eight values are the ways shifted by one.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
 struct Set {
-    tags: [u32; WAY_COUNT],
-    sequences: [Sequence; WAY_COUNT],
+    tags: [i16; 1 + WAY_COUNT],
+    sequences: [i32; 1 + WAY_COUNT],
+}
+
+#[inline(always)]
+fn read_ways<T: Copy>(values: &[T; 1 + WAY_COUNT], start: usize) -> [T; WAY_COUNT] {
+    *values[start..].first_chunk().expect("start is 0 or 1")
 }
 
 impl Set {
     /// Returns the way that holds `tag`, or else the last way. Either is unpredictable, so it has no branch.
     #[inline(always)]
-    fn select_way(&self, tag: u32) -> usize {
-        let get_distance = |way: usize| create_mask(self.tags[way] == tag) & (WAY_COUNT - 1 - way) as u32;
-        !(0..WAY_COUNT).map(get_distance).fold(0, |all, distance| all | distance) as usize % WAY_COUNT
+    fn select_way(&self, tag: i16) -> usize {
+        let matches = i16x8::from_array(read_ways(&self.tags, 1)).simd_eq(i16x8::splat(tag)).to_bitmask();
+        (matches | 1 << (WAY_COUNT - 1)).trailing_zeros() as usize
     }
-}
 
-/// Removes the value at `way`, and inserts `first` before the others.
-#[inline(always)]
-fn move_to_front(values: [u32; WAY_COUNT], way: usize, first: u32) -> [u32; WAY_COUNT] {
-    let shifted: [u32; WAY_COUNT] =
-        std::array::from_fn(|index| index.checked_sub(1).map_or(first, |previous| values[previous]));
-    std::array::from_fn(|index| values[index] ^ (values[index] ^ shifted[index]) & SHIFT_MASKS[way][index])
+    /// Removes `way`, and inserts a first one.
+    #[inline(always)]
+    fn move_to_front(&mut self, way: usize, tag: i16, sequence: Sequence) {
+        let is_kept = i16x8::from_array([0, 1, 2, 3, 4, 5, 6, 7]).simd_gt(i16x8::splat(way as i16));
+        let [shifted, kept] = [0, 1].map(|start| i16x8::from_array(read_ways(&self.tags, start)));
+        self.tags[1..].copy_from_slice(is_kept.select(kept, shifted).as_array());
+        let [shifted, kept] = [0, 1].map(|start| i32x8::from_array(read_ways(&self.sequences, start)));
+        self.sequences[1..].copy_from_slice(i32x8::from_i16x8(is_kept).select(kept, shifted).as_array());
+        (self.tags[1], self.sequences[1]) = (tag, sequence as i32);
+    }
 }
 
 pub(super) struct Table {
@@ -89,17 +84,17 @@ impl Table {
         self.compute_age(sequence) < self.compute_age(start)
     }
 
-    /// Returns the index of the key's set, and its tag. No tag is 0, which marks an unused way.
+    /// Returns the index of the key's set, and its tag. An unused way matches the tag 0, which is harmless.
     #[inline(always)]
-    fn locate_key(&self, key: u64) -> (usize, u32) {
+    fn locate_key(&self, key: u64) -> (usize, i16) {
         let hash = (key ^ key >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        (((u128::from(hash) * self.sets.len() as u128) >> 64) as usize, hash as u32 | 1)
+        (((u128::from(hash) * self.sets.len() as u128) >> 64) as usize, (hash >> 24) as i16)
     }
 
     /// Brings the sets of `keys` into the cache. Unlike a prefetch instruction, a load is never dropped.
     #[inline(always)]
     pub fn load_sets(&self, keys: impl Iterator<Item = u64>) {
-        std::hint::black_box(keys.fold(0, |all, key| all | self.sets[self.locate_key(key).0].tags[0]));
+        std::hint::black_box(keys.fold(0, |all, key| all | self.sets[self.locate_key(key).0].tags[1]));
     }
 
     /// `key` has no write after the returned one, which can be that of another key.
@@ -107,7 +102,7 @@ impl Table {
     pub fn find_sequence(&self, key: u64) -> Sequence {
         let (set_index, tag) = self.locate_key(key);
         let set = &self.sets[set_index];
-        set.sequences[set.select_way(tag)]
+        set.sequences[1 + set.select_way(tag)] as Sequence
     }
 
     /// Gives `key` the next sequence number. Returns what [`Self::find_sequence`] would have returned.
@@ -116,12 +111,9 @@ impl Table {
         let (set_index, tag) = self.locate_key(key);
         let set = &mut self.sets[set_index];
         let way = set.select_way(tag);
-        let replaced = set.sequences[way];
+        let replaced = set.sequences[1 + way] as Sequence;
         self.last_sequence = self.last_sequence.wrapping_add(1);
-        *set = Set {
-            tags: move_to_front(set.tags, way, tag),
-            sequences: move_to_front(set.sequences, way, self.last_sequence),
-        };
+        set.move_to_front(way, tag, self.last_sequence);
         replaced
     }
 }

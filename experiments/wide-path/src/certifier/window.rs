@@ -4,8 +4,8 @@
 //! that it has replaced in the [`Table`]. That can belong to another offer, but this offer has no write in between.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 
-use folkring_book::store::prefetch_address;
 use folkring_book::{OfferId, OfferState, Revision};
 
 use super::table::{Sequence, Table, allocate_huge_pages};
@@ -28,6 +28,7 @@ pub(super) struct Mark {
 }
 
 #[derive(Clone, Copy, Default)]
+#[repr(align(32))]
 struct Write {
     offer_id: OfferId,
     revision: Revision,
@@ -46,6 +47,8 @@ pub(super) struct Window {
     states: Vec<OfferState>,
     next_state_index: usize,
     marks: VecDeque<Mark>,
+    /// Scratch space.
+    newer_indexes: Vec<usize>,
 }
 
 impl Window {
@@ -58,6 +61,7 @@ impl Window {
             states: allocate_huge_pages(ring_length),
             next_state_index: 0,
             marks: VecDeque::new(),
+            newer_indexes: Vec::new(),
         }
     }
 
@@ -78,17 +82,21 @@ impl Window {
 
     /// Cache and TLB misses overlap only in a loop that does nothing else; see `journal/role-limits.md`.
     #[inline(never)]
-    pub fn prefetch_keys(&self, id_keys: &[IdKey], offer_ids: &[OfferId], mark: Mark) {
+    pub fn prefetch_keys(&mut self, id_keys: &[IdKey], offer_ids: &[OfferId], mark: Mark) {
         self.offers.load_sets(offer_ids.iter().map(|offer_id| offer_id.0));
         self.ids.load_sets(id_keys.iter().map(|key| key.0.into()));
+        self.newer_indexes.resize(offer_ids.len(), 0);
+        let mut newer_count = 0;
         for offer_id in offer_ids {
             let sequence = self.offers.find_sequence(offer_id.0);
-            let is_newer = self.offers.is_after(sequence, mark.offer_sequence);
-            // Loading one cached write instead avoids an unpredictable branch.
-            prefetch_address(
-                &self.writes[self.get_ring_index(std::hint::select_unpredictable(is_newer, sequence, 0))],
-            );
+            self.newer_indexes[newer_count] = self.get_ring_index(sequence);
+            newer_count += usize::from(self.offers.is_after(sequence, mark.offer_sequence));
         }
+        let writes = self.newer_indexes[..newer_count].iter().map(|&index| &self.writes[index]);
+        black_box(writes.clone().fold(0, |all, write| all | write.state_index));
+        // A short leg loads the last state instead, which avoids an unpredictable branch.
+        let states = writes.map(|write| &self.states[write.state_index as usize & (self.states.len() - 1)]);
+        black_box(states.fold(0, |all, state| all | state.expires_at.unwrap_or(0) | state.status as u64));
     }
 
     #[inline(always)]
