@@ -29,8 +29,8 @@ Stripes, cache partitions and gateways without the log are three independent swi
 ## 1. The stable prefix replaces the dependency copies
 
 The stable revision keeps its definition: every transaction up to it is on a majority of **each** shard that it touches, or in hints
-[`StableOnEveryShard`]. While a slot moves, its transactions touch the source and the destination. **Not modelled**, but without that a new owner could
-lack a stable transaction that the old owner has truncated.
+[`StableOnEveryShard`]. While a slot moves, its transactions touch the source and the destination [`MoveTouchesBothShards`]. So the
+destination's hints must include the slots that it is receiving.
 
 One function in `folkring-wire` gives a transaction's **dependency**, for the proxy and for the recovery. It needs no new stored field.
 
@@ -46,15 +46,15 @@ One function in `folkring-wire` gives a transaction's **dependency**, for the pr
 | A stored result, for a retry | The first of those. It comes from a replica, so it is stable. |
 | A rejection or a dry run | The stable revision has reached the newest version that decided it, or the revision of a logged rejection. The durable revision of that version's shard no longer suffices [`ShowStablePrefix`]. |
 | A read, the feed, the stale filter | The stable revision, as today |
-| A halt, a suspension, a revocation | One shard's majority has the map, and the stable revision has reached the map's entry. There is no timeout. |
+| A halt, a suspension, a revocation | One shard's majority has the map, and the stable revision has reached the map's entry. There is no timeout [`ReplyAwaitsShard`]. |
 
 **Replicas** apply an entry only when the stable revision has reached its last revision [`ApplyStablePrefix`]. Their slice logs and checkpoints therefore
 hold only stable entries, and a restart replays them as today. Caches keep applying committed entries.
 
 - The unstable suffix is in the machine log. A replica that the machine log does not cover syncs it in a `SliceStore` of its own, and reports that.
   Otherwise nothing becomes stable again [`SyncBeforeApply`].
-- An entry with a map has no transactions. A replica can then apply it as soon as the earlier entries are stable, and cannot wait for itself. The machine log should keep
-  covering a replica across a map that leaves its slots unchanged, or every map costs one more round of durability. **Not modelled.**
+- An entry with a map has no transactions [`MapWithoutTransactions`]. A replica syncs a map only when it applies it, so it would otherwise wait for itself.
+- The machine log should keep covering a replica across a map that leaves its slots unchanged, or every map costs one more round of durability. **Not modelled.**
 - A replica's lag, for the credits and for the machine log's limit of one second, counts from the stable revision. Otherwise one dead shard throttles all.
 
 **A recovery** pauses and surveys the replicas as today [`PauseSurveyedShards`], and drops replaced terms from the suffixes as today. It never reads a body.
@@ -71,7 +71,7 @@ A replica that has applied that map proves that every older entry is stable. Unt
 
 ## 2. Hints without bodies on the leader
 
-The leader still decides which shard lags and which is the witness, and counts `Held`. It no longer reads or sends slices.
+Hints remain [`StoreHints`]. The leader still decides which shard lags and which is the witness, and counts `Held`. It no longer reads or sends slices.
 
 | Message | Fields | Meaning |
 |---|---|---|
@@ -89,7 +89,7 @@ The name has no stripe, so a proxy can store the same body on a second stripe.
 | Message | From, to | Fields |
 |---|---|---|
 | `StoreBody` | Proxy, all three servers | `name`, and the body: `batch_name`, `term` [`TermInBody`], `tick`, `map_version`, `positions`, `demand`, `candidates` |
-| `BodiesSynced` | Log server, its two peers; once per tick | `names` [`SyncBeforeConfirmation`], `load_percent` |
+| `BodiesSynced` | Log server, its two peers; after each group sync | `names` [`SyncBeforeConfirmation`], `load_percent` |
 | `CertifyKeys` | Carrier, leader; once per tick | `stripe_id`, `load_percent`, and for each body with two syncs [`TwoConfirmations`]: `name`, the body's fields without `candidates`, the two `holders`, and the keys of section 4 |
 | `StripeProgress` | Leader, carrier; once per tick | `term`, `commit` position, `durability`, `grant`, `clock`, `carrier`, and `returned`: batch names with the cause `Term`, `Horizon`, `Admission` or `Holder` |
 | `Verdicts` | Carrier, proxy | As today. `verdicts` holds the body's outcomes from the committed order. |
@@ -130,7 +130,7 @@ passed that index [`HorizonBeforeHealthy`]. It takes new bodies meanwhile, and c
 | The carrier | A peer carries a body when two entries have arrived since its second sync and neither names it; the third server does so after three. So a stalled leader causes no duplicates. The leader makes the server whose copy it certified the carrier. |
 | The whole stripe | The proxy stores the same body on another stripe after its hedge delay, for at most a tenth of its bodies, and changes its stripe by the rule for slow routes. |
 | A part | A consumer that has other parts of an entry and lacks one after the hedge delay sends `FetchPart` to that stripe's server in another zone. If that wins repeatedly, it moves its subscription. |
-| Two servers, for good | The proxy keeps each body until its entry is stable, also after the requests' deadlines, and answers `FetchBody` [`ProxyRetainsBody`]. Any log server can build any part. Clearing continues, as with two of five voters lost. |
+| Two servers, for good | The proxy keeps each body until its entry is stable, also after the requests' deadlines, and answers `FetchBody` [`ProxyRetainsBody`]. Without a verdict, it keeps it until the start of the next term is stable, or until the horizon. Any log server can build any part. Clearing continues, as with two of five voters lost. |
 | Two servers and the proxy, if the third never received the body | The stable revision stops. A recovery by section 1 starts a new generation without that body [`RecoverLostBody`]. |
 
 For that last case, `accept-surviving-disks` must not take its shortcut of continuing the sequencers' log. The new generation empties the window, also in a surviving leader [`EmptyWindowInNewGeneration`], the caches and the body stores.
@@ -144,7 +144,7 @@ log servers and caches must reach the leader's `load_percent`. A hedged copy tak
 
 ## 4. The thin leader
 
-[`experiments/wide-path`](../experiments/wide-path/README.md) implements this section, except where the table says otherwise.
+[`experiments/wide-path`](../experiments/wide-path/README.md) implements this section, except where the tables say otherwise. It also lacks the proxy's and the log server's encoding of bodies and transactions, and full disks.
 
 | Per body | Content |
 |---|---|
@@ -154,7 +154,7 @@ log servers and caches must reach the leader's `load_percent`. A hedged copy tak
 | `tags` | 1 byte per candidate: the form, the id keys and the number of offers |
 | `id_keys` | 4 bytes each: the slot and 20 bits of the hash. A match only causes another validation [`FingerprintOnlyRevalidates`], and is checked first [`IdBeforeOffers`]. |
 | `offer_ids` | Whole ids [`WholeOfferIds`], as distances from the body's highest, in the fewest bytes that fit all |
-| `values` | Varints, by the next table |
+| `values` | Integers of 1, 2, 4 or 8 bytes with their lengths in a separate column, and byte strings, by the next table |
 
 A candidate is **short** if only the absence of writes matters, and otherwise **full**. A full offer has its validated state and its operation: a byte of flags, the quantity, and whichever of
 `terms_version`, `version`, `filled_quantity`, `lot_size`, `minimum_fill`, `expires_at` and `status` are unusual. It counts as validated at the later of `validated_at` and its version.
@@ -175,11 +175,11 @@ A candidate is **short** if only the absence of writes matters, and otherwise **
 
 A post or an edit whose expiry precedes `valid_until` must also reach the leader's rules about disputed and unstable times, so such a post is full. The experiment omits those rules.
 
-**The window** keeps a chain of recent writes for each offer. A short leg adds its revision and filled quantity, and a full offer its resulting state. To resolve an offer, go back to the newest full state or to the
+**The window** is an 8-way table of sequence numbers, and a ring of writes that forms a chain of recent writes for each offer. A short leg adds its revision and filled quantity, and a full offer its resulting state. To resolve an offer, go back to the newest full state or to the
 validation, and add the newest filled quantity. If the chain ends earlier, validate again [`ChainReachesValidation`]. A new leader's window starts after its whole log [`FloorAtLogEnd`].
 Followers receive no keys, so it cannot start warm.
 
-**Outcomes.** A candidate that commits against its validated states takes no byte. Any other has an exception: the count since the previous one, the decision, the newer state of each overwritten offer, and inherited terms.
+**Outcomes.** A candidate that commits against its validated states takes no byte. Any other has an exception: the count since the previous one, the decision with the cause of a refusal, the newer state of each overwritten offer, and inherited terms.
 `resolve_candidates` repeats the operations on those states. The log server builds transactions from its result and the proxy builds responses, so it replaces `Verdict` and `Patch`.
 
 **Halts, suspensions and revocations** raise `admission_version` in the map, which generalizes the revocation version. The leader returns any body with an older `map_version` from the moment that it **proposes** that map
@@ -245,7 +245,7 @@ Four engineers own disjoint crates. The first change adds the types of sections 
 | A2 | `recovery`, `proxy/responder.rs`, `sequencer/leader/dependencies.rs` | The rules of section 1. Delete the copies and `AwaitVersion`. | No copy of 12% of the log to every replica under `SAME_TERMS`, and no waiting after an election | A1 |
 | A3 | `shard/hints.rs`, `sequencer/leader/hints.rs`, `consensus` retention | Witnesses fetch hints and serve them. | The leader no longer reads its log three times while a shard lags. | |
 | A4 | `recovery`, `sim` | The recovery from a lost body, by command and then by the leader | A lost stripe needs no backup. | C3 |
-| B1 | `certifier` | The experiment's table and chains, for inline candidates | Tables of 6 MiB instead of 84 at scale 20 | |
+| B1 | `certifier` | The experiment's table and chains, for inline candidates | Tables of 6 MiB instead of 84 at scale 20, which send back 1.3% of the validations that are 150 ms old | |
 | B2 | `certifier`, `proxy/{candidate,verdicts}.rs` | Outcomes replace verdicts and patches, and the inline leader builds its transactions from them. | The logic exists once before a second user comes. Keep it only if the inline leader is no slower. | B1 |
 | B3 | `sequencer`, `certifier` | `admission_version`, `CertifyKeys`, the horizon, orders and `StripeProgress` | The leader's share of the path, measured with the role driver | A2, B2 |
 | B4 | `flow`, `stream` reports | Credits from the count of stages; two collectors per third of the storage groups | Storage relays get the second collector too. | |

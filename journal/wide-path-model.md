@@ -86,9 +86,10 @@ measured 12 to 640 ms on real machines. So the estimate probably understates the
 | `thin_leader` | 9 requests with any number of attempts on 2 offers; 3 transactions (the tests) | 39,198 | 17 |
 | | The same without a limit on the log | 228,006 | |
 | `stripe` | One body; one server failed at a time; up to all three, with progress | 6,250; 43,440 | 13 |
+| `map_change` | A slot move within 4 entries, with progress | 95,743 | 3 |
 | `hedged_write` | Two proxies, one election | 1,440 | 4 |
 
-None has a counterexample with all guards. Without any one of the 50 guards, a test finds a violation of a named property. `cargo test -p folkring-model --test wide_path -- --nocapture` prints them, and takes 10 s on two cores.
+None has a counterexample with all guards. Without any one of the 53 guards, a test finds a violation of a named property. `cargo test -p folkring-model --test wide_path -- --nocapture` prints them, and takes 11 s on two cores.
 The example `wide_path` ran the larger bounds, in at most 214 s on four threads.
 
 | Risk | Guards |
@@ -99,12 +100,12 @@ The example `wide_path` ran the larger bounds, in at most 214 s on four threads.
 | Rejecting a retry | `IdNoOlderThanCause`, `IdBeforeOffers` |
 | A cache's answer that is no validation | `UnknownBeforeCopy`, `OldestLookup`, `ShortLegPrecedesBatch`, `DryRunAfterReadRevision` |
 | Truncated keys | `FingerprintOnlyRevalidates`, `WholeOfferIds` |
-| A halt out of log order | `HaltFromProposal` |
+| A halt out of log order, or lost | `HaltFromProposal`, `ReplyAwaitsShard` |
 | A shard or a hint that lacks a stripe's part | `AwaitEveryPart`, `AwaitEveryHintPart` |
 | Refusing a hedged write | The four of `hedged_write` |
 
-**Not modelled:** credits, which affect only speed; the hash of a cache's position, and a halt's wait for the shards other than as a read; slot moves; posts, keyed puts and a cancel-all of several offers; uncommitted
-entries in a recovery; a second loss during a recovery; and the three replicas of a shard, which `lost_log` has. The four models assume each other's results, and nothing checks that composition mechanically.
+**Not modelled:** credits, which affect only speed; the hash of a cache's position; hints during a slot move; keyed puts and a cancel-all of several offers; uncommitted
+entries in a recovery; a second loss during a recovery; and the three replicas of a shard, which `lost_log` has. The five models assume each other's results, and nothing checks that composition mechanically.
 
 ### Counterexamples that shaped the design
 
@@ -118,6 +119,8 @@ We suspected each of these while writing the models, and the search confirmed it
 5. **A cache can be a generation behind its proxy.** They used to be one process. The new stable revision exceeds every old version, so the proxy would release a rejection whose cause was dropped.
 6. **Bodies must not outlive their term.** One leader refuses a batch, a log server carries it to the next, and it commits after `REFUSED`.
 7. **Two syncs of three lose a body with two disks**, which is why the first experiment waited for three. If the proxy keeps the body until it is stable, it takes three failures, as with five voters. A lagging shard must then be able to read its hints.
+8. **A slot's new owner can lack a stable write.** The old owner has applied and truncated it, and the recovery takes the map that completes the move. So a write to a moving slot is stable only on both shards.
+9. **A map can stop every replica for good.** A replica syncs a map when it applies it, and applies it when the transactions in the same entry are stable. So such an entry must have none.
 
 ## The thin certifier
 
@@ -126,18 +129,35 @@ that of the product: 893,000 candidates/s with 2.4 offers each, of which 24% los
 
 | Scale 20, validations 50 ms old | Bytes in | Bytes out | Validated again | ns on the leader |
 |---|---|---|---|---|
-| `folkring.toml` | **22.9** | 1.9 | 0.003% | **158 to 242** |
-| With validations 150 ms old | 25.7 | 3.3 | 1.3% | 258 to 267 |
-| With `--want-count 16` | 39.7 | 2.0 | 0.004% | 255 to 320 |
-| With `--same-terms` | 33.1 | 5.4 | 0.019% | 507 to 522 |
-| `hot-herd.toml` with `--same-terms` | 27.8 | 5.0 | 0.002% | 249 to 264 |
-| Today's `certifier_benchmark`, at scale 10 without conflicts | 66 | 65 | 0.007% | 330 to 345 |
+| `folkring.toml` | **23.6** | 2.1 | 0.006% | **124 to 187** |
+| With validations 150 ms old | 26.5 | 3.8 | 1.3% | 181 to 188 |
+| With `--want-count 16`, from 80 copies of scale 0.25 | 40.3 | 2.2 | 0.008% | 245 to 259 |
+| With `--same-terms` | 35.4 | 5.9 | 0.025% | 317 to 333 |
+| `hot-herd.toml` with `--same-terms` | 30.0 | 5.7 | 0.003% | 274 to 287 |
+| Today's `certifier_benchmark`, at scale 10 without conflicts | 66 | 65 | 0.007% | 290 to 338 |
 
-**The bytes meet the aim, and the time does not.** Times are thread CPU time on 32 shared EPYC cores with a load average of 30 to 58. The first and last rows alternated three times. The last row takes about 220 ns on a quiet host.
+**The bytes meet the aim for the main workload, and the time does not.** Times are thread CPU time on 32 shared EPYC cores with a load average of 18 to 54, and equal runs differed by half. The first and last rows
+alternated three times, and the others are five passes of one run. The last row took [about 220 ns](certifier.md) at best, so a quiet core may reach the aim; we did not have one. At the median of 150 ns, scale 20 takes 13% of a core, and with `SAME_TERMS` 33%.
+A log server needs 160 to 260 ns per candidate of its stripe for the keys and 180 to 330 for the outcomes, in code that is not tuned. Nothing ran over a network.
+
+Because of that noise, the steps were compared by Callgrind's instruction count. Each row includes those above it. Cells have `folkring.toml`, then `--same-terms`, and times are the median of three alternating runs.
+
+| Version | Instructions per candidate | ns | Bytes |
+|---|---|---|---|
+| Sets of 8 ways with 32-bit tags; varints | 1,211; 2,743 | 161; 466 | 22.9; 33.1 |
+| 16-bit tags, compared and shifted with vector instructions | 1,027; 2,528 | 178; 424 | |
+| Integers with separate lengths, unpacked in one loop; no check of fences while none exists | 795; 1,880 | 148; 333 | 23.6; 35.4 |
+| The states of overwritten offers are loaded ahead too | 825; 1,921 | 151; 296 | |
+
+Before those, the window had today's sets of 4 ways with whole keys. With 24 MiB of tables it sent back 0.029% of the candidates, and 8 ways in 6 MiB sent back 0.003%.
+
+The tests compare 800,000 random candidates with the serial book. We broke 16 conditions of the certifier in turn. The tests failed for 13, and hung for one. One is only an optimization. The last showed that the
+serial book did not check which terms a leg's price was validated against; it does now.
 
 ## Wrong guesses
 
 - **That the leader can do with 32-bit offer keys.** That takes 14 bytes per candidate, but a match can then only cause another validation. It would send back the 24% that lose, and a cancel could lose on a busy offer for ever.
+- **That the certifier waits for memory.** Huge pages and a second round of prefetching gained nothing that we could measure. It executed 1,200 instructions per candidate.
 - **That the dependency rule needs a closure, or a new field in each transaction.** The stable prefix makes the highest replaced version enough, and the log already has it.
 - **That an edit can leave its wants in the body.** A concurrent edit that does not replace them must log them, and its stripe does not have them. Fetching them would stall an entry. A flag that asks for them on the second attempt would work, and is
   the next step if wide offers make the leader's bytes the limit.
