@@ -159,3 +159,14 @@ fn sequencers_that_restarted_after_a_rewind_fill_no_expired_offer_once_their_clo
         assert_log_time_is_near(fixture, 0);
     });
 }
+
+#[test]
+fn log_time_regains_a_short_standstill_at_once() {
+    run_scenario(|fixture| {
+        fixture.cluster.step_all_clocks(-4_000);
+        fixture.run_for(3 * SECOND);
+        fixture.cluster.step_all_clocks(0);
+        fixture.run_for(SECOND);
+        assert_log_time_is_near(fixture, 0);
+    });
+}
