@@ -51,11 +51,14 @@ validated again, so the rejection depends on a version like any other. All three
 
 **The floors stay.** A log time that never decreases would remove them, but a confirmed jump of a year would then expire every new offer for a year after the clocks are corrected.
 
+**The status** reports a problem only while an open offer expires inside the jump, which the replicas' earliest expiries show. The first version reported every jump, so a script that starts a cluster in
+the morning and waits for `healthy` would have waited an hour for nothing.
+
 **Clients** do not retry this refusal, which would take their whole timeout for each loop. The reference solver leaves the offer out for 30 s, so `solve --until-idle` ends.
 
 ## Cost and limits
 
-- After more than an hour of real downtime, the status is `degraded` for an hour, and old offers that expire in that hour show it late. None is filled.
+- After more than an hour of real downtime, old offers that expire until an hour after the start show it late, and the status is `degraded` while one waits. None is filled.
 - During a wrong step of running clocks, loops on offers inside it are refused. They used to clear.
 - A start that is less than an hour ahead counts as downtime, as does a wrong time that lasts for an hour. A restored cluster has no earlier time to compare with.
 - An offer that is posted or edited during a wrong jump, with an expiry just beyond its end, closes by the wrong time.

@@ -62,7 +62,7 @@ pub(crate) fn build_cluster_status(
         context.map().nodes.keys().filter_map(|&node_id| leader.health.get_report(context, node_id));
     status.nodes = reports.cloned().collect();
     status.problems.extend(consensus.describe_impaired_voters());
-    status.problems.extend(describe_time_jump(consensus));
+    status.problems.extend(describe_time_jump(consensus, &status.nodes));
     status.problems.extend(consensus.describe_clock_disagreements(context));
     let shard_problems = describe_refusing_shards(context, leader);
     status.is_refusing_writes = consensus.log().is_disk_full(context) || !shard_problems.is_empty();

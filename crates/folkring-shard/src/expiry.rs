@@ -17,6 +17,7 @@ use folkring_book::{OfferId, UnixMillis};
 use folkring_role::Context;
 use folkring_shard_state::state::ShardState;
 use folkring_wire::map::ExpiryTimes;
+use folkring_wire::status::EARLIEST_EXPIRY_GAUGE;
 use folkring_wire::{Instant, Message};
 use rustc_hash::FxHashSet;
 
@@ -110,9 +111,10 @@ impl ExpiryNotifier {
         if self.last_entry.0 != state.position().index {
             self.last_entry = (state.position().index, context.now);
         }
-        if state.offers.list_expiries(Default::default()).next().is_none()
-            || !context.is_due(self.next_check_at)
-        {
+        let earliest = state.offers.list_expiries(Default::default()).next();
+        context
+            .set_gauge(EARLIEST_EXPIRY_GAUGE, earliest.map_or(0, |(expires_at, _)| expires_at / 1_000 + 1));
+        if earliest.is_none() || !context.is_due(self.next_check_at) {
             return;
         }
         let log_time =

@@ -16,6 +16,8 @@ pub const CONTENTION_GAUGE: &str = "cpu_contention_percent";
 pub const REQUESTS_GAUGE: &str = "gateway_submitted_requests";
 pub const FEEDS_GAUGE: &str = "gateway_feeds";
 pub const OPEN_OFFERS_GAUGE: &str = "shard_open_offers";
+/// One more than the Unix second of the earliest `expires_at` among a replica's open offers, or 0 if none has one.
+pub const EARLIEST_EXPIRY_GAUGE: &str = "shard_earliest_expiry_s";
 
 /// Below this multiple of its reserve a disk is a problem, whatever its forecast.
 const LOW_SPACE_MULTIPLE: u64 = 4;

@@ -14,6 +14,7 @@ use folkring_consensus::{CLOCK_TOLERANCE_MS, Consensus};
 use folkring_role::Context;
 use folkring_wire::map::{ExpiryTimes, JumpKind, TimeJump, TimeRewind};
 use folkring_wire::sequencer::entry::EntryHeader;
+use folkring_wire::status::{EARLIEST_EXPIRY_GAUGE, NodeHealth};
 use folkring_wire::{ClusterMap, Instant};
 
 use super::Leader;
@@ -241,11 +242,15 @@ impl Leader {
     }
 }
 
-/// Returns the problem that `cluster status` shows during a jump.
-pub(crate) fn describe_time_jump(consensus: &Consensus) -> Option<String> {
+/// Returns the problem that `cluster status` shows during a jump. A jump without an offer inside it, as after most downtime, is none.
+pub(crate) fn describe_time_jump(consensus: &Consensus, reports: &[NodeHealth]) -> Option<String> {
     let jump = consensus.applied().map.extension.time_jump?;
-    let remaining_ms =
-        jump.compute_confirmation_time().saturating_sub(consensus.applied().get_expiry_times().clock_time);
+    let clock_time = consensus.applied().get_expiry_times().clock_time;
+    let mut gauges = reports.iter().flat_map(|report| report.decode_status().counters);
+    gauges.find(|(name, value)| {
+        name == EARLIEST_EXPIRY_GAUGE && (1..=clock_time / 1_000 + 1).contains(value)
+    })?;
+    let remaining_ms = jump.compute_confirmation_time().saturating_sub(clock_time);
     Some(format!(
         "the clocks have jumped forward by {} s, so offers that expire inside that jump are neither filled nor closed for another \
          {} s. If the clocks are wrong, correct them; if they are right, wait or run `folkring cluster confirm-time`",

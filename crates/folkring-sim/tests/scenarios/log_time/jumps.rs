@@ -14,8 +14,8 @@ use crate::fixture::{Fixture, expect_commit, expect_rejection, run_configured_sc
 
 const MINUTE_MS: i64 = 60_000;
 
-fn has_jump(fixture: &mut Fixture) -> bool {
-    count_problems(fixture, "confirm-time") > 0
+fn has_jump(fixture: &Fixture) -> bool {
+    fixture.cluster.map.extension.time_jump.is_some()
 }
 
 /// Clears a loop, and compares its `committed_at` with the true time plus `offset_ms`.
@@ -73,7 +73,7 @@ fn loop_is_refused_during_a_jump_and_clears_once_the_clocks_are_corrected() {
                     let expected = WriteResult::Refused(Refusal::ExpiryUnconfirmed { leg_index: Some(1) });
                     assert_eq!(fixture.execute_write(request, None), expected, "after the {phase}");
                 }
-                assert!(has_jump(fixture));
+                assert_eq!(count_problems(fixture, "confirm-time"), 1, "after the {phase}");
                 assert_log_time_is_near(fixture, log_offset_ms);
                 expect_commit(attempt_fill(fixture, &later));
             }
@@ -228,5 +228,17 @@ fn seconds_that_remain_of_a_corrected_step_count_only_gradually() {
         step_running_clocks(fixture, YEAR_MS);
         step_running_clocks(fixture, 4_000);
         assert_eq!((get_offer_status(fixture, &offer), has_jump(fixture)), (OfferStatus::Open, false));
+    });
+}
+
+#[test]
+fn jump_is_a_problem_only_while_an_offer_expires_inside_it() {
+    run_scenario(|fixture| {
+        post_expiring_offer(fixture, 400 * DAY_MS);
+        restart_with_clock_offset(fixture, YEAR_MS);
+        assert_eq!((has_jump(fixture), count_problems(fixture, "")), (true, 0));
+        post_expiring_offer(fixture, 30 * DAY_MS);
+        fixture.run_for(2 * SECOND);
+        assert_eq!(count_problems(fixture, "confirm-time"), 1);
     });
 }
