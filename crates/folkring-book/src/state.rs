@@ -214,11 +214,18 @@ impl OfferState {
     }
 
     fn apply_put(&self, put: &StatePut, revision: Revision) -> Result<Option<Self>, RejectionCause> {
-        let excluded_quantity = if put.quantity_is_remaining { self.filled_quantity } else { 0 };
+        let quantity = put.quantity + if put.quantity_is_remaining { self.filled_quantity } else { 0 };
+        if quantity > MAX_QUANTITY {
+            let message = format!(
+                "quantity {} plus filled_quantity {} exceeds {MAX_QUANTITY}",
+                put.quantity, self.filled_quantity
+            );
+            return Err(RejectionCause::InvalidArgument { message });
+        }
         let mut next = Self { version: revision, ..*self };
         next.apply_edit(&StateEdit {
             expected_version: None,
-            quantity: Some((put.quantity + excluded_quantity).min(MAX_QUANTITY)),
+            quantity: Some(quantity),
             lot_size: Some(put.lot_size),
             minimum_fill: Some(put.minimum_fill),
             expires_at: Some(put.expires_at),

@@ -189,12 +189,17 @@ pub(crate) fn apply_put(offer_id: u64, offer: &Offer, put: &Put, revision: u64) 
         InvalidCommit,
         "offer {offer_id} does not give good {give_good}"
     );
-    let excluded_quantity = if put.quantity_is_remaining { offer.filled_quantity } else { 0 };
+    let quantity = quantity.saturating_add(if put.quantity_is_remaining { offer.filled_quantity } else { 0 });
+    require!(
+        quantity <= MAX_QUANTITY,
+        InvalidCommit,
+        "the total {quantity} of offer {offer_id} is too large"
+    );
     let edit = Edit {
         offer_id,
         member_id,
         expected_version: None,
-        quantity: Some(quantity.saturating_add(excluded_quantity).min(MAX_QUANTITY)),
+        quantity: Some(quantity),
         wants: Some(wants.clone()),
         lot_size: Some(lot_size),
         minimum_fill: Some(minimum_fill),

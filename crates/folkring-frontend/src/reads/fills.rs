@@ -18,7 +18,6 @@ use crate::error::{ApiError, ApiResult};
 
 const CONCURRENT_STEP_COUNT: usize = 4;
 
-/// The `client_reference` of each offer.
 /// The `client_reference` and the `offer_key` of each offer.
 type References = FxHashMap<OfferId, (CompactString, CompactString)>;
 

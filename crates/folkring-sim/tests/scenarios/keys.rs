@@ -5,7 +5,7 @@ use folkring_book::{
     Effect, MemberId, Offer, OfferStatus, OfferTerms, Operation, Put, PutResult, Reopen, WriteRequest,
 };
 use folkring_protocol::{Message, Role, ShardId, admin::AdminCommand, gateway::ReadRequest};
-use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
+use folkring_sim::{MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig, Workload};
 
 use crate::fixture::{Fixture, carries_log, expect_commit, run_configured_scenario, run_scenario};
 use crate::surviving_disks::{lose_log, recover_from_shards};
@@ -169,8 +169,10 @@ fn loss_of_the_log_cannot_keep_a_reopening_without_the_cancel_before_it() {
         let machine_logs = lagging.map(|replica| fixture.cluster.map.find_machine_log(replica).unwrap());
         machine_logs.iter().for_each(|&machine_log| fixture.cluster.set_disk_stalled(machine_log, true));
         fixture.intercept_messages(MessageFate::Drop, move |envelope| {
-            lagging.contains(&envelope.to)
-                && (carries_log(&envelope.message) || matches!(envelope.message, Message::Validate { .. }))
+            matches!(envelope.message, Message::Hint(_))
+                || lagging.contains(&envelope.to)
+                    && (carries_log(&envelope.message)
+                        || matches!(envelope.message, Message::Validate { .. }))
         });
         let (gateway, reopening) = (Some(fixture.gateways[0]), fixture.build_put("key", Reopen::Always));
         for operation in [Operation::Cancel { member_id, offer_id }, Operation::Put(Box::new(reopening))] {
@@ -185,8 +187,13 @@ fn loss_of_the_log_cannot_keep_a_reopening_without_the_cancel_before_it() {
             let request =
                 fixture.workload.create_request(Operation::Propose(Workload::create_proposal(&offers, 1)));
             fixture.submit_write(&request, gateway);
-            fixture.run_for(20 * MILLISECOND);
         }
+        let (lookup, Simulation { clients, cluster, .. }) =
+            (ReadRequest::Key { member_id, offer_key: "key".into() }, &mut **fixture);
+        let read_id = clients.submit_read(cluster, lookup, gateway);
+        // The replicas of the other shards sync the loop.
+        fixture.run_for(450 * MILLISECOND);
+        assert_eq!(fixture.clients.get_read_result(read_id), None, "a lookup has shown an unstable cancel");
         let sequencers = fixture.cluster.list_nodes(Role::Sequencer);
         fixture.cycle_cluster_power();
         let current_machine_log = fixture.cluster.map.find_machine_log(current).unwrap();

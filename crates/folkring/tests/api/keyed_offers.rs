@@ -64,7 +64,7 @@ fn quantity_is_the_total_or_what_remains() {
     api.expect_put(&path, json!({ "quantity": 70, "quantity_is_remaining": true }), "UNCHANGED");
     assert_eq!(api.expect_put(&path, json!({ "quantity_is_remaining": true }), "UPDATED")["quantity"], "130");
     let largest = json!({ "quantity": i64::MAX.to_string(), "quantity_is_remaining": true });
-    assert_eq!(api.expect_put(&path, largest.clone(), "UPDATED")["quantity"], largest["quantity"]);
+    api.put_offer(&path, largest).expect_error(400, "INVALID_ARGUMENT", "plus filled_quantity 30 exceeds");
     assert_eq!(api.expect_put(&path, json!({ "quantity": 20 }), "UPDATED")["status"], "FILLED");
     let fills = api.get(&format!("/v1/members/{member_id}/fills")).expect_success();
     assert_eq!(fills["fills"][0]["offer_key"], "key");
