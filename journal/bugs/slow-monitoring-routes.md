@@ -14,3 +14,6 @@ An earlier probe would help, but would compete with the leader's reply [on a slo
 
 **`/metrics` had only `ready`** in some scrapes of gateways that ran for 5 to 8% of the time under an overload. Those scrapes took 3 to 8 s. This is the documented response when
 [no leader confirms the token](monitoring-on-a-cut-off-gateway.md) within 3 s. The confirmation needs no credit, but it shares a channel to the event loop with the waiting writes.
+
+The confirmation, the counters and the status now use the cancels' channel, which the event loop reads first (`monitoring_overtakes_the_requests_that_wait_for_the_core`). The evidence on real processes is
+weak. With a gateway that ran for 6% of the time under scale 0.3, the old code gave two bare scrapes in one of three runs, and the new code none in three.

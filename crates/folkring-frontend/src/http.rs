@@ -291,8 +291,11 @@ async fn stream_changes(
 }
 
 async fn get_health(service: SharedService) -> ApiResult<Response> {
-    if !service.core.view.borrow().is_ready {
-        return Err(ApiError::new(Reason::Unavailable, "the gateway is waiting for the log"));
+    if !service.core.check_readiness().await {
+        return Err(ApiError::new(
+            Reason::Unavailable,
+            "the gateway is waiting for the log, or reaches no proxy",
+        ));
     }
     Ok(create_json_response(StatusCode::OK, &serde_json::json!({ "status": "SERVING" })))
 }

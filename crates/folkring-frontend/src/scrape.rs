@@ -38,7 +38,7 @@ impl Service {
     pub async fn encode_gateway_metrics(&self, caller: &Caller) -> ApiResult<String> {
         let registry = &mut create_registry();
         let statistics = self.read_statistics(caller, false).await;
-        add_metric::<Gauge>(registry, "ready", "1 if the gateway follows the log")
+        add_metric::<Gauge>(registry, "ready", "1 if the gateway follows the log and reaches a proxy")
             .set(self.core.view.borrow().is_ready.into());
         // The token is unconfirmed, and `/healthz` shows this much without one.
         if statistics.as_ref().is_err_and(|error| error.reason == v1::Reason::Unavailable) {

@@ -11,6 +11,7 @@ mod pages;
 mod paths;
 mod prepared_batch;
 mod proxy_link;
+mod reachability;
 mod read_plan;
 mod reads;
 mod reply_window;
@@ -40,6 +41,7 @@ use self::pages::Pages;
 pub use self::pages::{PageKey, exchanges_pages};
 pub use self::prepared_batch::PreparedBatch;
 use self::proxy_link::{Caller, Completion, ProxyLink};
+use self::reachability::ProxyReachability;
 use self::reads::Reads;
 pub use self::request::{BatchSummary, GatewayOutput, ReadError, ReadRequest, ReadResponse};
 use self::result_pacer::ResultPacer;
@@ -74,6 +76,7 @@ pub struct Gateway {
     uncertain_tickets: FxHashSet<u64>,
     queue_timeout_pacer: Pacer,
     proxy_link: ProxyLink,
+    reachability: ProxyReachability,
     reads: Reads,
     pages: Pages,
     outputs: Vec<GatewayOutput>,
@@ -101,6 +104,7 @@ impl Gateway {
             uncertain_tickets: FxHashSet::default(),
             queue_timeout_pacer: Pacer::default(),
             proxy_link: ProxyLink::new(context),
+            reachability: ProxyReachability::default(),
             reads: Reads::default(),
             pages: Pages::default(),
             outputs: Vec::new(),
@@ -116,7 +120,7 @@ impl Gateway {
 
     pub fn submit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
         self.statistics.submitted_count += 1;
-        if context.now >= self.revocations_valid_until {
+        if !self.can_serve(context) {
             return self.answer_write(ticket, None, WriteResult::Refused(Refusal::Unavailable));
         }
         if self.reject_if_stale(ticket, None, &write) {
@@ -151,7 +155,7 @@ impl Gateway {
     }
 
     pub fn submit_read(&mut self, context: &mut Context, ticket: u64, request: ReadRequest) {
-        if context.now >= self.revocations_valid_until && !matches!(request, ReadRequest::ClusterStatus) {
+        if !self.can_serve(context) && !matches!(request, ReadRequest::ClusterStatus) {
             return self.outputs.push(GatewayOutput::Read { ticket, result: Err(ReadError::Unavailable) });
         }
         if let Some((read_id, task)) = self.reads.start_read(context, ticket, request) {
@@ -176,8 +180,32 @@ impl Gateway {
         self.proxy_link.send_pacer.find_next_tick(context)
     }
 
+    /// Whether this gateway can commit and read, as far as it knows.
     pub fn is_ready(&self, context: &Context) -> bool {
-        self.subscriber.is_current(context)
+        self.find_problem(context).is_none()
+    }
+
+    /// Like [`Self::is_ready`], but an idle gateway first probes its proxies. Call it after each poll until it has a result.
+    pub fn check_readiness(&mut self, context: &mut Context) -> Option<bool> {
+        if !self.is_ready(context) || self.reachability.is_confirmed(context) {
+            return Some(self.is_ready(context));
+        }
+        self.reachability.schedule_probes(context.now);
+        self.reachability.poll(context);
+        None
+    }
+
+    fn find_problem(&self, context: &Context) -> Option<&'static str> {
+        if !self.subscriber.is_current(context) {
+            return Some("waiting for the log");
+        }
+        self.reachability.is_unreachable(context).then_some("reaches no proxy that hears the leader")
+    }
+
+    /// Otherwise requests are refused at once, so that their clients try another gateway.
+    #[inline]
+    fn can_serve(&self, context: &Context) -> bool {
+        context.now < self.revocations_valid_until && !self.reachability.is_unreachable(context)
     }
 
     fn reject_if_stale(&mut self, ticket: u64, join_key: Option<JoinKey>, write: &PreparedWrite) -> bool {
@@ -226,6 +254,7 @@ impl Gateway {
             }
         }
         if has_reached_leader {
+            self.reachability.record_contact(context);
             self.proxy_link.credits.record_leader_result();
             self.proxy_link.paths.record_progress(context, from);
         }
@@ -292,8 +321,11 @@ impl Gateway {
         }
         self.apply_stable_log(context);
         self.subscriber.poll(context);
-        if self.is_ready(context) {
+        if self.subscriber.is_current(context) {
             self.revocations_valid_until = context.now + context.settings.revocation_timeout();
+        } else {
+            // A cluster without a leader says nothing about the paths to the proxies.
+            self.reachability = ProxyReachability::default();
         }
     }
 
@@ -351,7 +383,12 @@ impl RoleMachine for Gateway {
             Message::PathProbed { origin, tag, has_leader, own_delay }
                 if origin.incarnation == context.incarnation =>
             {
-                self.proxy_link.handle_probe_reply(context, from, tag, has_leader, own_delay);
+                if has_leader {
+                    self.reachability.record_contact(context);
+                }
+                if tag != reachability::PROBE_TAG {
+                    self.proxy_link.handle_probe_reply(context, from, tag, has_leader, own_delay);
+                }
             }
             // This gateway would accept the page from a replica of its own, earlier generation.
             Message::Query { tag, generation, .. }
@@ -404,9 +441,11 @@ impl RoleMachine for Gateway {
         }
         self.joins.release_results(context, &mut self.outputs);
         if self.proxy_link.send_due_batch(context) {
+            self.reachability.schedule_probes(context.now + context.settings.health_interval());
             self.joins.shrink_storage();
         }
         self.proxy_link.probe_paths(context);
+        self.reachability.poll(context);
         self.reads.poll(context);
         self.pages.poll(context, &mut self.reads);
         let is_busy = self.find_next_tick(context).is_some();
@@ -426,10 +465,7 @@ impl RoleMachine for Gateway {
     }
 
     fn get_status(&self, context: &Context) -> RoleStatus {
-        RoleStatus::from_problem(
-            self.reads.commit_revision,
-            (!self.is_ready(context)).then_some("waiting for the log"),
-        )
+        RoleStatus::from_problem(self.reads.commit_revision, self.find_problem(context))
     }
 
     fn get_health_recipient(&self, context: &Context) -> Option<NodeId> {

@@ -10,7 +10,7 @@ use folkring_protocol::gateway::intake::MAX_SUBMISSIONS_PER_POLL;
 use folkring_protocol::gateway::{Gateway, GatewayOutput, STREAMED_TICKET_FLAG};
 use folkring_protocol::{Context, RoleMachine, Stage, StageTimes};
 use slab::Slab;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::log_clock::{LogClock, LogTimeSample};
 use super::{BatchOrigin, CoreHandle, CoreView, PendingWrite, ReadSender, Reply, Submission};
@@ -41,21 +41,22 @@ pub struct FrontEnd {
     timing_sampler: TimingSampler,
     ticks: Arc<TickSchedule>,
     intake_delay: IntakeDelay,
+    readiness_checks: Vec<oneshot::Sender<bool>>,
 }
 
 pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::UnboundedReceiver<LogEvent>) {
-    let ((submissions, submission_receiver), (cancels, cancel_receiver)) =
+    let ((submissions, submission_receiver), (urgent_submissions, urgent_receiver)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (log_events, log_receiver) = mpsc::unbounded_channel();
     let (view, log_time) = (watch::Sender::default(), watch::Sender::default());
     let handle = CoreHandle {
         submissions,
-        cancels,
+        urgent_submissions,
         view: view.subscribe(),
         log_time: log_time.subscribe(),
         ticks: Arc::default(),
     };
-    let (channels, recorder) = ([cancel_receiver, submission_receiver], WriteRecorder::new(metrics));
+    let (channels, recorder) = ([urgent_receiver, submission_receiver], WriteRecorder::new(metrics));
     let front_end = FrontEnd {
         statistics: None,
         channels,
@@ -71,6 +72,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         timing_sampler: TimingSampler::default(),
         ticks: handle.ticks.clone(),
         intake_delay: IntakeDelay::default(),
+        readiness_checks: Vec::new(),
     };
     (front_end, handle, log_receiver)
 }
@@ -121,6 +123,7 @@ impl FrontEnd {
             Submission::PageRead { key, is_shared, sender } => {
                 core.submit_page_read(context, self.reads.insert(sender) as u64, key, is_shared)
             }
+            Submission::Readiness(sender) => self.readiness_checks.push(sender),
             Submission::Counters(sender) => {
                 core.publish_counters(context);
                 let _ = sender.send(context.counters().clone().into_iter().collect());
@@ -131,6 +134,11 @@ impl FrontEnd {
     /// Call it after each poll of the core. A failed send means that the client has disconnected.
     pub fn drain_output(&mut self, core: &mut Gateway, context: &mut Context) {
         core.feed_count = self.recorder.metrics.feed_stream_count.get() as u64;
+        if !self.readiness_checks.is_empty()
+            && let Some(is_ready) = core.check_readiness(context)
+        {
+            self.readiness_checks.drain(..).for_each(|sender| _ = sender.send(is_ready));
+        }
         let is_ready = core.is_ready(context);
         self.view.send_if_modified(|view| {
             let has_changed = view.is_ready != is_ready || !Arc::ptr_eq(&view.map, context.map());

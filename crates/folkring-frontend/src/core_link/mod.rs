@@ -1,6 +1,6 @@
 //! The only path between connection tasks and the gateway core.
 //!
-//! Tasks send whole batches through one channel, and cancels through another. The node's event loop calls
+//! Tasks send whole batches through one channel, and cancels and monitoring through another. The node's event loop calls
 //! [`FrontEnd::poll_input`], polls the core, and calls [`FrontEnd::drain_output`], which
 //! routes each result back by its ticket.
 
@@ -64,13 +64,15 @@ enum Submission {
     Batch(PreparedBatch<PendingWrite>, SubmissionPermit),
     Read(ReadRequest, ReadSender),
     PageRead { key: PageKey, is_shared: bool, sender: ReadSender },
+    Readiness(oneshot::Sender<bool>),
     Counters(oneshot::Sender<Vec<(&'static str, u64)>>),
 }
 
 /// The tasks' end of the link.
 pub struct CoreHandle {
     submissions: mpsc::UnboundedSender<Submission>,
-    cancels: mpsc::UnboundedSender<Submission>,
+    /// The core takes these first, so that they do not wait behind the writes of an overload.
+    urgent_submissions: mpsc::UnboundedSender<Submission>,
     pub view: watch::Receiver<CoreView>,
     log_time: watch::Receiver<Option<LogTimeSample>>,
     pub ticks: Arc<TickSchedule>,
@@ -131,7 +133,9 @@ impl CoreHandle {
 
     /// Like [`Self::submit_read`], for a caller that handles some errors itself.
     pub async fn try_read(&self, request: ReadRequest) -> Result<ReadResponse, ReadError> {
-        let result = call_core(&self.submissions, |sender| Submission::Read(request, sender)).await;
+        let is_urgent = matches!(request, ReadRequest::Revocations | ReadRequest::ClusterStatus);
+        let channel = if is_urgent { &self.urgent_submissions } else { &self.submissions };
+        let result = call_core(channel, |sender| Submission::Read(request, sender)).await;
         result.unwrap_or(Err(ReadError::Unavailable))
     }
 
@@ -141,12 +145,17 @@ impl CoreHandle {
         Ok(result.unwrap_or(Err(ReadError::Unavailable))?)
     }
 
+    /// Whether the gateway can commit and read. Without a reachable proxy this takes up to `health_timeout`.
+    pub async fn check_readiness(&self) -> bool {
+        call_core(&self.urgent_submissions, Submission::Readiness).await.unwrap_or(false)
+    }
+
     pub async fn list_counters(&self) -> Vec<(&'static str, u64)> {
-        call_core(&self.submissions, Submission::Counters).await.unwrap_or_default()
+        call_core(&self.urgent_submissions, Submission::Counters).await.unwrap_or_default()
     }
 
     fn select_channel(&self, class: WriteClass) -> &mpsc::UnboundedSender<Submission> {
-        if class == WriteClass::Cancel { &self.cancels } else { &self.submissions }
+        if class == WriteClass::Cancel { &self.urgent_submissions } else { &self.submissions }
     }
 }
 
@@ -172,5 +181,36 @@ impl From<ReadError> for ApiError {
             ReadError::InvalidCommand(_) => Reason::InvalidArgument,
         };
         Self::new(reason, error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_protocol::Role;
+    use folkring_protocol::gateway::Gateway;
+    use folkring_protocol::gateway::intake::MAX_SUBMISSIONS_PER_POLL;
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn monitoring_overtakes_the_requests_that_wait_for_the_core() {
+        let (mut front_end, handle, _log_events) = create_link(Arc::new(crate::metrics::Metrics::new()));
+        let map = folkring_protocol::topology::plan_cluster(vec![Default::default(); 3], &Default::default())
+            .unwrap();
+        let gateway = map.list_nodes(Role::Gateway).next().unwrap();
+        let context = &mut folkring_protocol::Context::new(gateway, 1, map.into(), Arc::default());
+        let core = &mut Gateway::new(context);
+        let requests = std::iter::repeat_with(|| ReadRequest::Revision).take(2 * MAX_SUBMISSIONS_PER_POLL);
+        let mut reads = Vec::from_iter(requests.map(|request| handle.try_read(request).boxed()));
+        let confirmation = handle.try_read(ReadRequest::Revocations);
+        let mut scrape = futures::future::join(confirmation, handle.list_counters()).boxed();
+        assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
+        assert!((&mut scrape).now_or_never().is_none());
+
+        front_end.poll_input(&mut std::task::Context::from_waker(std::task::Waker::noop()), core, context);
+        front_end.drain_output(core, context);
+        assert!(scrape.now_or_never().is_some());
+        assert!(reads.pop().unwrap().now_or_never().is_none());
     }
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use folkring_book::{Good, MemberId, OfferTerms, Operation, Proposal, Want, WriteResult};
-use folkring_protocol::Message;
+use folkring_book::{Good, MemberId, OfferTerms, Operation, Proposal, Refusal, Want, WriteResult};
 use folkring_protocol::stream::PublisherMessage;
+use folkring_protocol::{Message, Role};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
 
 use crate::fixture::{Fixture, carries_log, expect_commit};
@@ -72,4 +72,32 @@ fn writes_resume_after_a_burst_on_slow_links() {
     fixture.run_for(15 * SECOND);
     let latency = fixture.measure_write_latency();
     assert!(latency < SECOND, "a post takes {latency} us after the burst");
+}
+
+#[test]
+fn gateway_that_reaches_no_proxy_is_not_ready_and_gives_up_its_writes() {
+    let fixture = &mut Fixture::new(SimulationConfig::new(1, 40, 3));
+    let gateway = fixture.cluster.map.layout().write_gateways[0];
+    let proxies = fixture.cluster.list_nodes(Role::Proxy);
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+        envelope.from == gateway && proxies.contains(&envelope.to)
+    });
+    fixture.submit_proposal(Some(gateway));
+    fixture.run_for(3 * SECOND);
+    let status = fixture.cluster.get_status(gateway).unwrap();
+    assert_eq!((status.is_healthy, &status.detail[..]), (false, "reaches no proxy that hears the leader"));
+
+    fixture.clients.retry_policy.request_timeout_us = SECOND / 10;
+    let cancel = fixture.build_cancel();
+    let cancel = fixture.workload.create_request(cancel);
+    assert_eq!(fixture.execute_write(&cancel, Some(gateway)), WriteResult::Refused(Refusal::Unavailable));
+    fixture.clients.retry_policy = Default::default();
+    fixture.run_for(3 * SECOND);
+    assert!(!fixture.cluster.map.layout().write_gateways.contains(&gateway));
+
+    fixture.cluster.network.clear_faults();
+    fixture.run_for(SECOND);
+    assert!(fixture.cluster.get_status(gateway).unwrap().is_healthy);
+    expect_commit(fixture.execute_proposal(Some(gateway)));
+    fixture.recover_and_verify();
 }

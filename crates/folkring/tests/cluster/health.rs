@@ -150,3 +150,23 @@ fn gateway_reports_an_outage_without_waiting_for_the_silent_sequencers() {
         run_command(directory, &format!("cluster status --endpoint {}", status.endpoints[0])).unwrap();
     assert_eq!(status["problems"][0], "no leader: 0 of 3 sequencers answered");
 }
+
+#[test]
+fn idle_gateway_that_reaches_no_proxy_is_not_ready() {
+    let cluster = start_cluster();
+    let (api, status) = (Api::for_gateway(&cluster, 0), wait_until_healthy(cluster.directory()));
+    let signal_proxies = |signal| {
+        for proxy in status.list_nodes().filter(|node| node.role == "proxy") {
+            let pid = rustix::process::Pid::from_raw(proxy.pid.unwrap() as i32).unwrap();
+            rustix::process::kill_process(pid, signal).unwrap();
+        }
+    };
+    wait_until(|| api.get("/healthz").status == 200);
+    signal_proxies(rustix::process::Signal::STOP);
+    // A reply of a proxy counts for one `health_interval_ms`.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    api.get("/healthz").expect_error(503, "UNAVAILABLE", "proxy");
+    wait_for_check(cluster.directory(), 1, &["reaches no proxy that hears the leader"]);
+    signal_proxies(rustix::process::Signal::CONT);
+    wait_until(|| api.get("/healthz").status == 200);
+}
