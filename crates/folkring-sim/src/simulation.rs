@@ -223,17 +223,19 @@ impl Simulation {
             });
             let states =
                 self.clients.requests[first_index..].iter().filter(|state| is_unresolved(&state.result));
+            // That refusal outlasts the faults. After an earlier attempt without a result, the client reports `UNKNOWN`.
+            let states = states.filter(|state| {
+                let last_result = state.attempts.last().and_then(|attempt| attempt.result.as_ref());
+                let is_expiry_unconfirmed = matches!(
+                    last_result,
+                    Some((WriteResult::Refused(folkring_book::Refusal::ExpiryUnconfirmed { .. }), _))
+                );
+                !(is_repetition && is_expiry_unconfirmed && self.cluster.may_have_time_jump())
+            });
             let unresolved: Vec<_> =
                 states.map(|state| (state.result.clone(), state.request.clone())).collect();
             first_index = self.clients.requests.len();
             for (result, request) in unresolved {
-                let is_expiry_unconfirmed = matches!(
-                    result,
-                    Some(WriteResult::Refused(folkring_book::Refusal::ExpiryUnconfirmed { .. }))
-                );
-                if is_repetition && is_expiry_unconfirmed && self.cluster.may_have_time_jump() {
-                    continue;
-                }
                 assert!(!is_repetition, "a write returned {result:?} after recovery\n{request:?}");
                 self.submit_write(&request, None);
                 self.run_for(100);
