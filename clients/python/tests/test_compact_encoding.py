@@ -5,6 +5,7 @@ import random
 import runpy
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,7 @@ from google.protobuf.descriptor_pool import DescriptorPool  # type: ignore[impor
 from google.protobuf.message_factory import GetMessageClass  # type: ignore[import-untyped]
 from grpc_reflection.v1alpha import reflection_pb2, reflection_pb2_grpc  # type: ignore[import-untyped]
 
-from folkring import Cancel, Client, Edit, OwnerFill, Post, Want
+from folkring import Cancel, Client, Edit, OwnerFill, Post, Put, Want
 
 EXAMPLE = runpy.run_path(str(Path(__file__).parents[1] / "examples/compact_decoder.py"))
 SERVICE_NAME = "folkring.v1.ClearingHouse"
@@ -56,7 +57,7 @@ def convert_to_entry(offer: msgspec.Struct) -> dict[str, Any]:
     return remove_defaults(entry)
 
 
-def create_posts() -> Iterator[Post]:
+def create_offers() -> Iterator[Post | Put]:
     generator, expires_at = random.Random(1), datetime.now(UTC) + timedelta(days=1)
 
     def draw_number() -> int:
@@ -66,7 +67,8 @@ def create_posts() -> Iterator[Post]:
     for index in range(600):
         quantity = draw_number()
         single_want = Want(1, generator.choice([quantity, draw_number()]), draw_number())
-        yield Post(
+        create_write: Any = generator.choice([Post, partial(Put, offer_key=f"prêt-{index}")])
+        yield create_write(
             member_id=generator.choice([7, draw_number()]),
             give_good=generator.choice([2, 2**32 - 1]),
             quantity=quantity,
@@ -80,7 +82,7 @@ def create_posts() -> Iterator[Post]:
 
 def test_example_decoder_reads_what_the_client_reads(client: Client) -> None:
     first_revision = client.get_snapshot().revision
-    offers = [result.get_offer() for result in client.write_batch(create_posts())]
+    offers = [result.get_offer() for result in client.write_batch(create_offers())]
     results = client.write_batch(
         [
             *(Cancel(member_id=offer.member_id, offer_id=offer.offer_id) for offer in offers[0::5]),
