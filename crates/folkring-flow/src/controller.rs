@@ -179,7 +179,10 @@ impl CreditController {
         let (weight_per_s, latency) =
             (baseline.weight_per_s as f64, Duration::from_micros(baseline.latency_us));
         let completed_weight = (weight_per_s * self.sample_start.duration_since(start).as_secs_f64()) as u64;
-        self.samples = [Sample { start, completed_weight, latency, mean_latency: latency }].into();
+        // A sample without weight would have no mean latency.
+        self.samples =
+            [Sample { start, completed_weight: completed_weight.max(1), latency, mean_latency: latency }]
+                .into();
         self.estimate = Estimate {
             mean_weight_per_s: weight_per_s,
             peak_weight_per_s: weight_per_s,
@@ -374,6 +377,22 @@ mod tests {
             let grant = controller.grant().unwrap();
             assert!((3_600..=4_000).contains(&grant.credit_count) && grant.lease_us < 25_000, "{grant:?}");
         }
+    }
+
+    #[test]
+    fn baseline_of_an_idle_cluster_gives_a_backlog_the_minimum() {
+        let context = &mut build_context(Role::Sequencer, Settings::default());
+        let mut controller = CreditController::new(Instant(5_000_000));
+        let demand = Demand {
+            weight: 100_000,
+            baseline: Baseline { weight_per_s: 0, latency_us: 10_000 },
+            ..Demand::default()
+        };
+        for now_ms in 5_000..5_500 {
+            context.now = Instant(now_ms * 1_000);
+            controller.record_demand(context, NodeId(1), demand, 0, Duration::ZERO);
+        }
+        assert_eq!(controller.grant().unwrap().credit_count, context.settings.min_in_flight_requests as u64);
     }
 
     /// After a second without load, 20 writes per millisecond complete in 10 ms each.
