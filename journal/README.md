@@ -25,6 +25,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [striped-log](striped-log.md) | Striped log servers take four fifths of the leader's bytes but none of its messages, for one more sync and a second durable store. They win from scale 8 on. |
 | [three-hundred-machines](three-hundred-machines.md) | Seven attempts at scale 10 moved the bottleneck from the followers to the proxies' caches, and then to the leader's core. |
 | [node-event-loop](node-event-loop.md) | Run each node as one task that reads all sockets, polls its role and writes one frame per link. |
+| [wide-path-model](wide-path-model.md) | Models of stripes, the thin leader and cache partitions. An acknowledgement will wait for its dependencies, not for one watermark. |
+| [wide-path-design](wide-path-design.md) | The messages, columns, formats and ordered steps of the wide path, which the server does not have yet. |
 
 ## Overload and slow machines
 
@@ -60,6 +62,11 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [replica-copies](replica-copies.md) | Copy history as stored blocks without a pinned revision, and the rest a few slots at a time. |
 | [replica-restart](replica-restart.md) | Keep the runs written since the checkpoint, and replace no replica that is still opening. |
 | [clock-steps](clock-steps.md) | Bound the cluster's time by monotonic time, and undo a jump, because all clocks can step together. |
+| [cheap-takeover](cheap-takeover.md) | Replace a leader whose newest message is overdue at a quorum, which covers death, stalls, delay and a saturated link. |
+| [domain-return](domain-return.md) | Why the return of a failure domain cost more than its loss. |
+| [silent-voters](silent-voters.md) | Make two silent voters of five learners, so that the rest survives a restart. |
+| [recovery-from-replaced-replicas](recovery-from-replaced-replicas.md) | A recovery needs every machine, or the operator's word that it is lost. |
+| [unconfirmed-time-jumps](unconfirmed-time-jumps.md) | Offers that expire inside a jump of the clocks wait for an hour or for the operator. |
 
 ## Storage and backups
 
@@ -85,6 +92,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [status-and-capacity](status-and-capacity.md) | Derive the problems for status, console and metrics in one function. |
 | [fleet-statistics](fleet-statistics.md) | Let one gateway collect and save the fleets' statistics for the whole cluster. |
 | [revocation](revocation.md) | Order tokens and revocations by versions instead of clocks, and refuse requests at a gateway that is behind. |
+| [status-without-sequencers](status-without-sequencers.md) | Why the status through a gateway took 29 s in an outage. |
 
 ## API and clients
 
@@ -101,6 +109,9 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [member-queries](member-queries.md) | Index only owners' fills by revision, and merge them with the receipts into one stream. |
 | [csv-import](csv-import.md) | Validate the whole file first, and derive request ids from references and terms, so that an import can be repeated. |
 | [solver-search](solver-search.md) | Rank edges by estimated prices, with a beam search on a live book and an exhaustive one on a quiet book. |
+| [compact-feed](compact-feed.md) | Bit-packing beats Zstandard on small frames, and subscribers are woken in rounds. |
+| [keyed-offers](keyed-offers.md) | Give offers keys that the leader certifies. |
+| [import-on-keys](import-on-keys.md) | The import on keyed offers, which replaces that of csv-import: adoption, sync, changed references and speed. |
 
 ## Measurements
 
@@ -121,6 +132,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [wide-skeleton](wide-skeleton.md) | A path on which no machine handles the whole log carries scale 30, but one slow machine decides its tail. |
 | [peers](peers.md) | Compare with PostgreSQL, Redis and etcd under one generator and one checker. |
 | [feature-timings](feature-timings.md) | Time every feature through every interface, because the workloads cover only writes and the feed. |
+| [generator-stalls](generator-stalls.md) | Omit the requests near a generator's stall, by a rule that cannot hide a server's. |
+| [failover-on-real-machines](failover-on-real-machines.md) | Faults and tails on 100 one-core servers, before and after the cheap takeover. |
 
 ## Checks and reviews
 

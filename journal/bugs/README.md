@@ -2,6 +2,20 @@
 
 The [journal](../README.md) has the design decisions.
 
+## Commit `af3ef0f`
+
+| Entry | Bug |
+|---|---|
+| [batch-timeout-in-an-outage](batch-timeout-in-an-outage.md) | A large batch took one request timeout for each 8,192 writes |
+| [control-group-limits](control-group-limits.md) | The cache ignored a version-1 control group |
+| [events-behind-nginx](events-behind-nginx.md) | nginx delayed an event by 87 s |
+| [fast-gateway-clock](fast-gateway-clock.md) | One gateway's fast clock failed its clients with `UNAUTHENTICATED` |
+| [gateway-without-proxies](gateway-without-proxies.md) | A gateway that reached no proxy counted as healthy |
+| [silent-name-server](silent-name-server.md) | A silent name server kept nodes and commands from connecting |
+| [stacked-backup-mounts](stacked-backup-mounts.md) | A follower ignored an archive that was mounted over a mount point |
+| [stale-book](stale-book.md) | A stale book answered without notice |
+| [vanished-clients](vanished-clients.md) | Event streams of a vanished host stayed open for 942 s |
+
 ## Release 0.2.0
 
 Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it showed, its cause, the fix or the attempts, and its test.
@@ -144,7 +158,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [rejections-for-a-revoked-token](rejections-for-a-revoked-token.md) | A gateway that lags rejects a revoked token's proposal instead of refusing it |
 | [removals-after-a-key-rotation](removals-after-a-key-rotation.md) | A key rotation made clients forget removed machines |
 | [removed-machine-certificates](removed-machine-certificates.md) | Clients trusted a removed machine |
-| [removed-nodes-fill-a-disk](../removed-nodes-fill-a-disk.md) | The directories of removed nodes filled a returning machine's disk |
+| [removed-nodes-fill-a-disk](removed-nodes-fill-a-disk.md) | The directories of removed nodes filled a returning machine's disk |
 | [repeated-log-loss](repeated-log-loss.md) | A second loss of the logs during a recovery |
 | [replaced-last-holder](replaced-last-holder.md) | A replaced replica that was one of two holders of a write |
 | [replacement-before-hints](replacement-before-hints.md) | A replacement deleted the log and the hints that a recovery needed |

@@ -9,7 +9,7 @@ their data beside the old directories until the disk was full. The cluster staye
 that the controller [has replaced](replaced-last-holder.md), and a recovery reads only the nodes of its map.
 
 **A first version** kept the directories whenever the log generation had changed since the supervisor last saw the node, because a recovery could undo the last maps. The supervisor knew that only in memory,
-so after a restart in a recovered cluster the disk could still fill. A recovery now [asks every machine for its map](recovery-from-replaced-replicas.md), and drops only the nodes of machines that were declared lost.
+so after a restart in a recovered cluster the disk could still fill. A recovery now [asks every machine for its map](../recovery-from-replaced-replicas.md), and drops only the nodes of machines that were declared lost.
 That condition is therefore deleted. A lost machine's new nodes do not join, so a replica or a sequencer without a directory also triggers the deletion.
 
 **Rejected.** Deletion at the moment of removal is simpler, but the hour costs nothing while no node needs the space, and lets an operator inspect the files.
