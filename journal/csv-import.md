@@ -1,5 +1,7 @@
 # CSV import
 
+[Keyed offers](import-on-keys.md) have since replaced the request ids and the pairing that this entry describes.
+
 An invalid file must import nothing, the rows of one offer may be far apart, memory is bounded, and repeating an
 import must add nothing.
 
