@@ -184,7 +184,9 @@ impl FaultInjector {
                 if kind == FaultKind::ClockStep {
                     return self.repairs.schedule_event(repair_time, Repair::Clocks);
                 }
-                for node_id in cluster.list_nodes(Role::Sequencer) {
+                let mut sequencers = cluster.list_nodes(Role::Sequencer);
+                sequencers.retain(|node_id| cluster.hosts.contains_key(node_id));
+                for node_id in sequencers {
                     self.inject_node_fault(cluster, FaultKind::Crash, node_id, cluster.now);
                 }
                 // An election takes most of this time.

@@ -140,8 +140,9 @@ impl Simulation {
                 *first_send_times.entry(encode_value(&state.request)).or_insert(first_attempt.sent_at);
             for attempt in &state.attempts {
                 if let Some((WriteResult::Rejected(rejection), received_at)) = &attempt.result {
-                    let is_justified = is_rejection_justified(log, rejection, sent_at)
-                        || self.is_caused_by_retention(rejection, *received_at);
+                    let is_justified =
+                        is_rejection_justified(log, rejection, sent_at, state.request.operation.is_dry_run())
+                            || self.is_caused_by_retention(rejection, *received_at);
                     assert!(
                         is_justified,
                         "the log contradicts {:?}\n{rejection:?} of {:?}",
@@ -186,14 +187,24 @@ impl Simulation {
 }
 
 /// Checks the causes that a lagging replica or a stale cache would report wrongly.
-fn is_rejection_justified(log: &CommittedLog, rejection: &Rejection, sent_at: Microseconds) -> bool {
+fn is_rejection_justified(
+    log: &CommittedLog,
+    rejection: &Rejection,
+    sent_at: Microseconds,
+    is_dry_run: bool,
+) -> bool {
     let Some(offer) = rejection.offer_id.and_then(|offer_id| log.find_offer(offer_id)) else { return true };
     let was_in_future =
         |revision| log.find_transaction(revision).is_some_and(|logged| logged.observed_at >= sent_at);
     match rejection.cause {
         RejectionCause::OfferNotFound => was_in_future(offer.offer_id.post_revision()),
         RejectionCause::StaleVersion { version } => offer.version != version || was_in_future(version),
-        RejectionCause::OfferClosed { status: OfferStatus::Expired } => offer.expires_at.is_some(),
+        // Only a dry run is rejected before the expiry is logged, and the offer can change again if the clocks then go back.
+        RejectionCause::OfferClosed { status: OfferStatus::Expired } if is_dry_run => {
+            let is_reported =
+                |offer: &Offer| rejection.current.is_none_or(|(version, _)| offer.version == version);
+            log.offers[&offer.offer_id].iter().any(|offer| is_reported(offer) && offer.expires_at.is_some())
+        }
         RejectionCause::OfferClosed { status } => offer.status == status,
         // A later version can lack any other cause, so the reported state must have lasted until `sent_at`.
         _ => rejection.current.is_none_or(|(current_version, _)| {
