@@ -49,6 +49,8 @@ restoring service. So the log time stands still for a minute, as before. A corre
 below it, and a stable time with an extra synced entry. The peak time would also have closed the very offers that a corrected jump must keep. Now the certifier logs the offer's expiry and has the write
 validated again, so the rejection depends on a version like any other. All three mechanisms are deleted, and the rewinds remain only as a list for `restore --time`.
 
+A dry run logs nothing, so the proxy still rejects it by the time. A lagging replica can report the time of a jump that the map has already taken back, so the proxy's own clock must agree. Otherwise it refuses.
+
 **The floors stay.** A log time that never decreases would remove them, but a confirmed jump of a year would then expire every new offer for a year after the clocks are corrected.
 
 **The status** reports a problem only while an open offer expires inside the jump, which the replicas' earliest expiries show. The first version reported every jump, so a script that starts a cluster in

@@ -10,7 +10,7 @@
 use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::{
     Commit, Effect, LegTerms, OfferId, OfferState, Operation, Proposal, PutResult, Refusal, Rejection,
-    RejectionCause, Revision, UnknownCause, WriteResult, check_ring,
+    RejectionCause, Revision, UnixMillis, UnknownCause, WriteResult, check_ring,
 };
 use folkring_wire::map::{Expiry, ExpiryTimes, TimeJump};
 use folkring_wire::task::{PreparedWrite, Response, Task};
@@ -20,6 +20,9 @@ use smallvec::SmallVec;
 use crate::cancel_all::is_id_reserved;
 use crate::put::{build_lookup_response, decide_put};
 use crate::request::{Observation, RequestState};
+
+/// A dry run reports an open offer as expired only if this machine's clock is at most this far before its `expires_at`.
+const MAX_CLOCK_LAG_MS: u64 = 5_000;
 
 pub(crate) enum Decision {
     /// A `Committed` result must still meet the acknowledgement rule.
@@ -57,6 +60,7 @@ pub(crate) fn decide_next_step(
     request: &RequestState,
     commit_revision: Revision,
     time_jump: Option<TimeJump>,
+    wall_clock: UnixMillis,
 ) -> Decision {
     if request.observations.iter().any(|observation| matches!(observation.answer, Answer::SlotNotOwned)) {
         return Decision::ReadRevision;
@@ -78,6 +82,7 @@ pub(crate) fn decide_next_step(
                 commit_revision,
                 read_revision: request.read_revision,
                 time_jump,
+                wall_clock,
             };
             match (decider.check_write(), &write.request.operation) {
                 (Err(decision), _) => *decision,
@@ -112,6 +117,7 @@ struct WriteDecider<'a> {
     commit_revision: Revision,
     read_revision: Option<Revision>,
     time_jump: Option<TimeJump>,
+    wall_clock: UnixMillis,
 }
 
 impl WriteDecider<'_> {
@@ -120,8 +126,8 @@ impl WriteDecider<'_> {
         if !operation.is_dry_run() {
             self.check_id()?;
         }
-        if self.time_jump.is_some() && (operation.is_dry_run() || matches!(operation, Operation::Put(_))) {
-            self.check_unconfirmed_expiries()?;
+        if operation.is_dry_run() || self.time_jump.is_some() && matches!(operation, Operation::Put(_)) {
+            self.check_expiries()?;
         }
         match *operation {
             Operation::Post(_) | Operation::Put(_) | Operation::CancelAll { .. } => Ok(()),
@@ -141,20 +147,31 @@ impl WriteDecider<'_> {
         }
     }
 
-    /// The certifier does this too, but it never sees a dry run, and a put would first try to expire the offer.
-    fn check_unconfirmed_expiries(&self) -> CheckResult {
-        let is_unconfirmed = |observation: &Observation| {
+    /// The certifier decides expiries, but it never sees a dry run, and a put would first try to expire the offer.
+    fn check_expiries(&self) -> CheckResult {
+        let operation = &self.write.request.operation;
+        for (index, observation) in self.offers.iter().enumerate() {
             let state = match &observation.answer {
                 Answer::Leg { state, .. } | Answer::Offer { state, .. } => state,
                 Answer::Key(record) => &record.state,
-                _ => return false,
+                _ => continue,
             };
-            ExpiryTimes::new(observation.log_time, self.time_jump).classify_offer(state)
-                == Expiry::Unconfirmed
-        };
-        let Some(index) = self.offers.iter().position(is_unconfirmed) else { return Ok(()) };
-        let leg_index = matches!(self.write.request.operation, Operation::Propose(_)).then_some(index as u8);
-        Err(Decision::Refuse(Refusal::ExpiryUnconfirmed { leg_index }).into())
+            let refusal = match ExpiryTimes::new(observation.log_time, self.time_jump).classify_offer(state) {
+                Expiry::Unconfirmed => Refusal::ExpiryUnconfirmed {
+                    leg_index: matches!(operation, Operation::Propose(_)).then_some(index as u8),
+                },
+                // A lagging replica can still have the log time of a jump that the map has taken back.
+                Expiry::Due
+                    if operation.is_dry_run()
+                        && state.expires_at > Some(self.wall_clock + MAX_CLOCK_LAG_MS) =>
+                {
+                    Refusal::Unavailable
+                }
+                Expiry::Due | Expiry::Pending => continue,
+            };
+            return Err(Decision::Refuse(refusal).into());
+        }
+        Ok(())
     }
 
     fn check_id(&self) -> CheckResult {

@@ -225,7 +225,12 @@ impl Proxy {
         if let Some(response) = request.check_want_limit() {
             return self.responder.respond(context, request, response);
         }
-        match decide_next_step(&request, self.commit_revision, context.map().extension.time_jump) {
+        match decide_next_step(
+            &request,
+            self.commit_revision,
+            context.map().extension.time_jump,
+            context.wall_clock,
+        ) {
             Decision::Certify => self.submitter.add_candidate_or_rival(context, request),
             Decision::CertifyRejection { rejection, is_permanent } => {
                 self.submitter.add_candidate(context, request, Some((rejection, is_permanent)));

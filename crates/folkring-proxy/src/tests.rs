@@ -140,25 +140,40 @@ fn log_restores_the_digest_and_the_effect_that_the_proxy_has() {
 
 #[test]
 fn stale_rejection_needs_an_id_check_as_new_as_the_conflicting_write() {
-    let decide = |id_revision| decide_next_step(&build_request(id_revision, 8, 9), Revision(9), None);
+    let decide = |id_revision| decide_next_step(&build_request(id_revision, 8, 9), Revision(9), None, 0);
     assert!(matches!(decide(7), Decision::CertifyRejection { is_permanent: true, .. }));
     assert!(matches!(decide(8), Decision::Respond(Response::Write(WriteResult::Rejected(_)))));
+}
+
+#[test]
+fn dry_run_does_not_report_an_expiry_by_a_log_time_that_is_ahead_of_the_clock() {
+    let mut request = build_request(9, 5, 9);
+    if let (Task::Write(write), Answer::Leg { state, .. }) =
+        (&mut request.task, &mut request.observations[1].answer)
+        && let Operation::Propose(proposal) = &mut write.request.operation
+    {
+        (proposal.dry_run, state.expires_at) = (true, Some(90_000));
+    }
+    request.observations[1].log_time = 90_000;
+    let decide = |wall_clock| decide_next_step(&request, Revision(9), None, wall_clock);
+    assert!(matches!(decide(1_000), Decision::Refuse(Refusal::Unavailable)));
+    assert!(matches!(decide(89_000), Decision::Respond(Response::Write(WriteResult::Rejected(_)))));
 }
 
 #[test]
 fn lagging_replica_never_causes_a_rejection() {
     let mut request = build_request(9, 3, 4);
     assert!(matches!(
-        decide_next_step(&request, Revision(9), None),
+        decide_next_step(&request, Revision(9), None, 0),
         Decision::Revalidate { min_revision: Revision(5) }
     ));
-    assert!(matches!(decide_next_step(&request, Revision(4), None), Decision::ReadRevision));
+    assert!(matches!(decide_next_step(&request, Revision(4), None, 0), Decision::ReadRevision));
     request.read_revision = Some(Revision(4));
     assert!(matches!(
-        decide_next_step(&request, Revision(4), None),
+        decide_next_step(&request, Revision(4), None, 0),
         Decision::Refuse(Refusal::FutureVersion { .. })
     ));
-    assert!(matches!(decide_next_step(&build_request(9, 5, 5), Revision(9), None), Decision::Certify));
+    assert!(matches!(decide_next_step(&build_request(9, 5, 5), Revision(9), None, 0), Decision::Certify));
 }
 
 #[test]
@@ -175,7 +190,7 @@ fn reason_that_an_edit_can_remove_needs_a_state_from_after_the_arrival() {
         {
             proposal.legs.iter_mut().zip(quantities).for_each(|(leg, quantity)| leg.quantity = quantity);
         }
-        match decide_next_step(&request, Revision(9), None) {
+        match decide_next_step(&request, Revision(9), None, 0) {
             Decision::Certify => assert!(is_certified, "{quantities:?}"),
             Decision::ReadRevision => assert!(!is_certified, "{quantities:?}"),
             _ => panic!(
@@ -184,7 +199,7 @@ fn reason_that_an_edit_can_remove_needs_a_state_from_after_the_arrival() {
         }
         request.read_revision = Some(Revision(9));
         assert!(matches!(
-            decide_next_step(&request, Revision(9), None),
+            decide_next_step(&request, Revision(9), None, 0),
             Decision::Respond(Response::Write(WriteResult::Rejected(rejection))) if rejection.reason() == expected_reason
         ));
     }
