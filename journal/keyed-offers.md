@@ -61,6 +61,10 @@ the resulting offer, because a replica may no longer have a closed one when it a
 Eleven guards were removed one at a time. Nine removals failed a test at once. The other two, the waits of a reopening and of a lookup for stable writes,
 fail the corrected scenario.
 
+With puts in the random workload, 724 simulated seeds from 1,000 on passed. So did 2,304 of 2,305 from 7,700,000 on, at `e8a2570`. In seed 7,701,717 a rebuild with blocks of a few entries
+and disks of up to 20 ms was still advancing when the 60 s for recovery ended. Whether it would have finished in time without puts is unknown.
+The black-box check passed 200 s of faults with 2,491 committed puts, including four slot moves and four losses of the sequencers' logs.
+
 ## Measurements
 
 All ran on one otherwise idle machine with 32 cores, alternately, with a local cluster of three machines and eight shards.

@@ -1,5 +1,7 @@
 //! Keys across backups, restores and retention, and on the command line.
 
+use folkring_backup::{Archive, Source, write_snapshot};
+use folkring_client::{Client, ClientOptions};
 use serde_json::{Value, json};
 
 use crate::api::{Api, parse_u64, wait_until};
@@ -62,6 +64,28 @@ fn restore_keeps_the_keys_of_its_snapshot_and_of_its_log() {
         .take();
     let cancelled = api.change_offer(&offer, "cancel", json!({})).expect_success()["offer"].take();
     assert_eq!(api.get(&build_path("snapshot-cancelled")).expect_success()["offer"], cancelled);
+}
+
+#[test]
+fn snapshot_omits_a_key_that_closed_while_it_was_copied() {
+    let (cluster, archive) = (start_cluster(), tempfile::tempdir().unwrap());
+    let (api, location) = (Api::for_gateway(&cluster, 0), archive.path().to_str().unwrap());
+    create_keys(&api, "early");
+    let expected = read_keys(&api, "early");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let options = ClientOptions::new(vec![api.endpoint.clone()], api.token.clone(), None);
+        let source = Source::new(Client::connect(options).await.unwrap()).await.unwrap();
+        let archive = Archive::open_for_cluster(location, &source.cluster_id).await.unwrap();
+        let start = source.start_snapshot().await.unwrap();
+        create_keys(&api, "late");
+        write_snapshot(&source, &archive, &start, |_| ()).await.unwrap()
+    });
+    destroy_cluster(&cluster);
+    run_command(cluster.directory(), &format!("restore {location} --shards 2")).unwrap();
+    run_command(cluster.directory(), "cluster start").unwrap();
+    let api = Api::for_gateway(&cluster, 0);
+    assert_eq!(read_keys(&api, "early"), expected);
+    api.get(&build_path("late-cancelled")).expect_error(404, "NOT_FOUND", "late-cancelled");
 }
 
 #[test]
