@@ -19,11 +19,15 @@ fn requires_valid_token_on_every_documented_route() {
     {
         let api = Api::for_admin().with_token(token);
         for (template, operations) in document["paths"].as_object().unwrap() {
-            let path = ["{offer_id}", "{member_id}", "{proposal_id}"]
+            let path = ["{offer_id}", "{member_id}", "{proposal_id}", "{offer_key}"]
                 .iter()
                 .fold(template.clone(), |path, id| path.replace(id, "1"));
             for method in operations.as_object().unwrap().keys() {
-                let reply = if method == "get" { api.get(&path) } else { api.post(&path, "{}") };
+                let reply = match method.as_str() {
+                    "get" => api.get(&path),
+                    "put" => api.put(&path, "{}"),
+                    _ => api.post(&path, "{}"),
+                };
                 reply.expect_error(401, "UNAUTHENTICATED", message_part);
             }
         }
