@@ -139,6 +139,13 @@ impl Consensus {
         })
     }
 
+    /// Counts the live sequencers, learners included, whose wall clocks disagree with `time`.
+    pub fn count_wrong_clocks(&self, context: &Context, time: UnixMillis) -> usize {
+        let clocks =
+            self.list_live_sequencers().into_iter().filter_map(|live| self.read_clock(context, live.raft_id));
+        clocks.filter(|clock| clock.wall.abs_diff(time) > CLOCK_TOLERANCE_MS).count()
+    }
+
     /// Whether this process has seen the log current. Otherwise the cluster may have been down before the process started.
     pub fn is_elapsed_time_known(&self) -> bool {
         self.jump_detector.has_seen_current_log

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use folkring_book::UnixMillis;
 use folkring_consensus::Consensus;
 use folkring_consensus::voter_changes::plan_voter_change;
 use folkring_controller::health::HealthTable;
@@ -85,7 +86,7 @@ impl Leader {
             Some(self.execute_commands(context, &consensus.applied().map))
         } else if is_check_due {
             self.start_controller_run(context, consensus);
-            plan_membership(context, consensus, &self.health)
+            plan_membership(context, consensus, &self.health, self.clock.get_expiry_times().clock_time)
         } else {
             None
         };
@@ -231,13 +232,16 @@ fn plan_membership(
     context: &mut Context,
     consensus: &mut Consensus,
     health: &HealthTable,
+    clock_time: UnixMillis,
 ) -> Option<EntryHeader> {
     let (map, membership) = (consensus.applied().map.clone(), consensus.applied().membership.clone());
     let is_retiring = |node_id| !map.is_node_in_service(node_id);
     if is_retiring(context.node_id) || !membership.voters.contains(&consensus.raft_id()) {
         consensus.hand_over_leadership(context, |voter| !is_retiring(voter.node_id()));
     }
-    let lacks_report = |node_id| health.lacks_report(context, node_id);
+    // Two wrong clocks would be a majority of three voters and set the log time, so silent voters then stay.
+    let has_right_clocks = consensus.count_wrong_clocks(context, clock_time) < 2;
+    let lacks_report = |node_id| has_right_clocks && health.lacks_report(context, node_id);
     let next = plan_voter_change(&membership, &consensus.list_live_sequencers(), &map, lacks_report)?;
     tracing::info!(membership = ?next, "changing the sequencer group");
     context.count_event("sequencer_membership_changes");

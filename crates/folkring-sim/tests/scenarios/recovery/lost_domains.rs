@@ -1,8 +1,9 @@
 //! After the loss of a failure domain with two of five sequencers, the others survive one more restart or failure.
 
+use folkring_book::{Effect, MemberId, Offer, OfferTerms, Operation};
 use folkring_protocol::gateway::{ReadRequest, ReadResponse};
 use folkring_protocol::{NodeId, Role};
-use folkring_sim::{CrashKind, MILLISECOND, SECOND};
+use folkring_sim::{CrashKind, MILLISECOND, SECOND, Workload};
 
 use crate::fixture::{Fixture, expect_commit, run_configured_scenario, run_scenario};
 
@@ -131,4 +132,32 @@ fn three_sequencers_keep_a_silent_voter_and_warn_of_the_next_restart() {
         fixture.run_for(10 * SECOND);
         assert!(has_restart_warning(fixture));
     });
+}
+
+#[test]
+fn two_wrong_clocks_of_five_do_not_become_a_majority_of_three_voters() {
+    const DAY_MS: i64 = 86_400_000;
+    for offset_ms in [DAY_MS, -DAY_MS] {
+        run_domain_scenario(|fixture, lost, others| {
+            for &sequencer in &others[..2] {
+                let machine_id = fixture.get_machine(sequencer);
+                fixture.cluster.clock_offsets_ms.insert(machine_id, offset_ms);
+            }
+            stop_machines(fixture, &lost);
+            fixture.run_for(5 * SECOND);
+            let expires_at = Some(fixture.cluster.get_true_time() + 3_600_000);
+            let terms = OfferTerms { expires_at, ..Workload::create_terms(MemberId(999), 1) };
+            let Effect::Offer(Offer { member_id, offer_id, .. }) =
+                fixture.commit_operation(Operation::Post(terms))
+            else {
+                panic!("a post returned no offer")
+            };
+            fixture.commit_operation(Operation::Fill { member_id, offer_id, quantity: 1 });
+            assert!(has_restart_warning(fixture), "offset_ms is {offset_ms}");
+            let machine_id = fixture.get_machine(others[0]);
+            fixture.cluster.clock_offsets_ms.remove(&machine_id);
+            fixture.run_for(SECOND);
+            assert!(!has_restart_warning(fixture), "offset_ms is {offset_ms}");
+        });
+    }
 }
