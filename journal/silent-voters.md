@@ -33,6 +33,10 @@ Each step is a joint consensus under the old-disk rule. Two former voters and a 
 **Cost.** While the group has three voters, two of them share a failure domain. If the first domain returns and that one fails before a returning sequencer has caught up, writes stop, whereas five voters
 could have continued if none had restarted. A power loss of all machines in that state needs exactly those three. Two failures and a restart within `health_timeout_ms` still stop the writes.
 
+**Wrong clocks.** The [check on real processes](check-of-takeover-and-recovery.md) found that two wrong clocks of five became the majority of the three remaining voters, and moved the cluster's time
+by a year. Silent voters now stay while two running sequencers disagree with that time. Requiring all three clocks of a shrunken group would also cover clocks that go wrong later. We did not build it, because
+one slow clock would then hide real downtime, and expired offers could be filled.
+
 **A wrong guess.** The first test on real processes waited until the status named no unreachable sequencer. That is also true in the first 0.7 s, so the test restarted the third voter before the change, and reproduced the standstill.
 
 **Tests.** The scenarios in `recovery/lost_domains.rs`, and `clears_after_the_loss_of_a_failure_domain_and_the_restart_of_another_sequencer`.
