@@ -21,10 +21,14 @@ but needs a second matcher, and was not built.
 | The owner has edited the reference, or `fill_retention_ms` has removed the offer | The old request ids, which the cluster keeps forever |
 
 I first planned to delete all knowledge of the old ids, but the last case would then post a closed offer again. Testing them for every new row would triple the writes. So they are
-tested only if the cluster has a fill horizon, or if the member has a changed offer without a key and without a row. The client could not learn the former, so a listing now reports it.
+tested only if the cluster has a fill horizon, or if the file omits a changed offer of the row's member and good. The client could not learn the former, so a listing now reports it.
 
 `tools/check_import_upgrade.py` passed with the binaries of 0.1.0, 0.2.0 and commit `af3ef0f`, for 10 and 1,000 members, with and without retention. Its first run found a bug: a closed offer
 shows no key after its adoption, so the second dry run counted its row as absent. Dry runs of the puts now decide every row for which a listing is not enough.
+
+A tester (a model) then found a doubling. If the owner had edited the reference, the imported file and a later export name one offer in two ways, and I had tested the old ids only
+while the offer had no key. So the second file posted it again. A keyed offer now also answers to its old ids and its `client_reference`, but such a row never edits it.
+The same tester doubled offers by rounding a 19-digit `member_id`, and a fraction to 10 digits. Both are errors now. One 16-digit id that ends in 0 proves nothing, so that check needs four such zeros in a file without any exact long id.
 
 **Closed offers stay closed.** Before, a row with other terms was posted again. That returned a cancelled offer when its price changed, and it cannot be told from an old file whose offer
 was edited before it closed. `--sync` is the way to restock. It accepts a quantity of 0, because a member without rows is not in the file, and could never lose its last offer.

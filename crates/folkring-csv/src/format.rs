@@ -9,7 +9,7 @@ pub struct FileFormat {
     pub encoding: Option<Encoding>,
     pub decimal_separator: Option<DecimalSeparator>,
     pub date_order: Option<DateOrder>,
-    /// References that differ are different offers, however similar they are.
+    /// References that differ are different offers, however similar they are, and no `member_id` has been rounded.
     pub has_exact_references: bool,
 }
 

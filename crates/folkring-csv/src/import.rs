@@ -13,7 +13,7 @@ use folkring_book::{Offer, OfferId, OfferStatus, UnixMillis};
 use folkring_client::v1::{self, Outcome, PutResult, Reason};
 use folkring_client::{Client, Operation};
 use futures::{StreamExt, TryStreamExt, stream};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::earlier_imports::find_imported_offer;
@@ -127,24 +127,24 @@ impl Import {
         offers.dedup_by_key(|offer| offer.offer_id);
         let offers = offers.chunk_by(|left, right| left.terms.member_id == right.terms.member_id);
         let offers = FxHashMap::from_iter(offers.map(|offers| (offers[0].terms.member_id, offers)));
-        for row in &mut rows {
-            row.offer_id = imported_offers.get(&row.number).map_or(row.offer_id, |offer_id| offer_id.0);
-        }
         rows.sort_unstable_by_key(|row| (row.terms.member_id, row.number));
 
         let rules = StepRules { mode: self.mode, header: &self.file.header, start_time: self.start_time };
         let (mut actions, mut cancels) = (Vec::with_capacity(rows.len()), Vec::new());
         for rows in rows.chunk_by(|left, right| left.terms.member_id == right.terms.member_id) {
             let offers = offers.get(&rows[0].terms.member_id).copied().unwrap_or_default();
-            let found = match_rows(rows, offers, !self.file.format.has_exact_references)?;
-            let may_be_edited = |offer: &&KnownOffer| !offer.has_key && offer.has_changed;
-            let is_uncertain = self.known.is_incomplete || found.omitted_offers.iter().any(may_be_edited);
+            let found = match_rows(rows, offers, imported_offers, !self.file.format.has_exact_references)?;
+            let changed_offers = found.omitted_offers.iter().filter(|offer| offer.has_changed);
+            let changed_goods = FxHashSet::from_iter(changed_offers.map(|offer| offer.terms.give_good));
             for (row, &row_match) in rows.iter().zip(&found.matches) {
                 actions.push(match rules.select_action(row, row_match)? {
                     Action::Create if imported_offers.contains_key(&row.number) => {
                         (Action::LeaveClosed(None), false)
                     }
-                    Action::Create => (Action::Create, is_uncertain),
+                    Action::Create => (
+                        Action::Create,
+                        self.known.is_incomplete || changed_goods.contains(&row.terms.give_good),
+                    ),
                     action @ Action::Reopen(_) => (action, true),
                     action => (action, false),
                 });

@@ -35,16 +35,17 @@ pub(crate) struct KnownOffer {
     pub terms: OfferTerms,
 }
 
+pub(crate) fn format_unkeyed_reference(offer_id: OfferId, client_reference: &str) -> CompactString {
+    if client_reference.is_empty() { offer_id.0.to_string().into() } else { client_reference.into() }
+}
+
 impl From<Offer> for KnownOffer {
     fn from(offer: Offer) -> Self {
         let Offer { offer_id, status, filled_quantity, offer_key, client_reference, .. } = offer;
         let Offer { member_id, give_good, quantity, wants, lot_size, minimum_fill, expires_at, .. } = offer;
         let has_key = !offer_key.is_empty();
-        let offer_ref = match has_key {
-            true => offer_key,
-            false if client_reference.is_empty() => offer_id.0.to_string().into(),
-            false => client_reference.clone(),
-        };
+        let offer_ref =
+            if has_key { offer_key } else { format_unkeyed_reference(offer_id, &client_reference) };
         let terms = OfferTerms {
             member_id,
             give_good,

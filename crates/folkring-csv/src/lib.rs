@@ -14,6 +14,7 @@ mod matching;
 mod offer_file;
 mod plan;
 mod reader;
+mod rounded_ids;
 mod spelling;
 mod spool;
 mod steps;

@@ -3,13 +3,13 @@
 //! A row's `offer_ref` is the key of its offer. An offer without a key, from a plain post or an earlier release, belongs to
 //! the row with its `offer_id` or its reference, and the import then gives it the key.
 
-use folkring_book::{OfferId, OfferTerms};
+use folkring_book::{CompactString, Good, OfferId, OfferTerms};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Result;
 use crate::export::split_duplicate_reference;
 use crate::header::Column;
-use crate::known_offers::KnownOffer;
+use crate::known_offers::{KnownOffer, format_unkeyed_reference};
 use crate::offer_file::build_spelling_error;
 use crate::reader::Row;
 use crate::spelling::SpellingIndex;
@@ -20,13 +20,15 @@ pub(crate) enum Match<'a> {
     Offer(&'a KnownOffer),
     /// An open offer that has no key, and cannot get the row's because the second offer has it.
     KeyTaken(&'a KnownOffer, OfferId),
+    /// An offer that was adopted under another key than the row's.
+    OtherKey(&'a KnownOffer),
 }
 
 impl<'a> Match<'a> {
     fn get_offer(self) -> Option<&'a KnownOffer> {
         match self {
             Self::Absent => None,
-            Self::Offer(offer) | Self::KeyTaken(offer, _) => Some(offer),
+            Self::Offer(offer) | Self::KeyTaken(offer, _) | Self::OtherKey(offer) => Some(offer),
         }
     }
 }
@@ -69,9 +71,11 @@ fn get_named_id(row: &Row) -> OfferId {
 }
 
 /// `rows` have distinct references. `offers` are in the order of their posts, and each is there once.
+/// `imported_offers` has the offer that an earlier release posted for a row, by the row's number.
 pub(crate) fn match_rows<'a>(
     rows: &[Row],
     offers: &'a [KnownOffer],
+    imported_offers: &FxHashMap<u64, OfferId>,
     checks_spellings: bool,
 ) -> Result<MemberMatches<'a>> {
     let mut by_reference = FxHashMap::<_, Vec<_>>::default();
@@ -91,7 +95,13 @@ pub(crate) fn match_rows<'a>(
     }
     // An export of another cluster can have an id of this cluster by coincidence, so the given good must be equal too.
     let mut by_id = FxHashMap::from_iter(omitted_offers.iter().map(|&offer| (offer.offer_id, offer)));
+    let adopted_offers = index_by_former_reference(&omitted_offers);
     for (row, row_match) in rows.iter().zip(&mut matches).filter(|(_, found)| **found == Match::Absent) {
+        let former_id = adopted_offers.get(&(row.terms.give_good, row.terms.client_reference.clone()));
+        if let Some(offer) = imported_offers.get(&row.number).or(former_id).and_then(|id| by_id.remove(id)) {
+            *row_match = if offer.has_key { Match::OtherKey(offer) } else { Match::Offer(offer) };
+            continue;
+        }
         match by_id.get(&get_named_id(row)).filter(|offer| offer.terms.give_good == row.terms.give_good) {
             Some(offer) if offer.has_key => {
                 let cause = format!(
@@ -107,6 +117,17 @@ pub(crate) fn match_rows<'a>(
     }
     omitted_offers.retain(|offer| by_id.contains_key(&offer.offer_id));
     Ok(MemberMatches { matches, omitted_offers })
+}
+
+/// The offers that may have been adopted, by the `offer_ref` that an export gave them before. An open offer takes precedence.
+fn index_by_former_reference(offers: &[&KnownOffer]) -> FxHashMap<(Good, CompactString), OfferId> {
+    let mut offers = Vec::from_iter(offers.iter().filter(|offer| offer.has_key && offer.has_changed));
+    offers.sort_by_key(|offer| offer.is_open());
+    let build_entry = |offer: &&KnownOffer| {
+        let reference = format_unkeyed_reference(offer.offer_id, &offer.terms.client_reference);
+        ((offer.terms.give_good, reference), offer.offer_id)
+    };
+    offers.into_iter().map(build_entry).collect()
 }
 
 /// Prefers the key's offer, then the one that the row names, then an open one, and then the latest.
@@ -181,7 +202,9 @@ mod tests {
     ) -> Result<Match<'a>, String> {
         let terms = OfferTerms { client_reference: reference.into(), quantity, ..OfferTerms::default() };
         let rows = [Row { number: 2, offer_id, filled_quantity: 0, terms }];
-        match_rows(&rows, offers, true).map(|found| found.matches[0]).map_err(|error| error.to_string())
+        match_rows(&rows, offers, &FxHashMap::default(), true)
+            .map(|found| found.matches[0])
+            .map_err(|error| error.to_string())
     }
 
     #[test]

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::header::{Column, Header};
 use crate::reader::{Row, read_rows};
+use crate::rounded_ids::LongMemberIds;
 use crate::spelling::normalize_reference;
 use crate::spool::{Spool, map_partitions};
 use crate::{Error, FileFormat, Result};
@@ -35,14 +36,19 @@ struct RowIdentity {
 impl OfferFile {
     pub fn read(input: impl Read, format: FileFormat) -> Result<Self> {
         let (mut rows, mut identities, mut first_zero_quantity_row) = (Spool::new(), Spool::new(), None);
+        let mut long_ids = LongMemberIds::default();
         let add_row = |row: Row| {
             let Row { number, offer_id, terms: OfferTerms { member_id, quantity, .. }, .. } = row;
             first_zero_quantity_row = first_zero_quantity_row.or((quantity == 0).then_some(number));
+            long_ids.add_id(member_id, number);
             rows.push(member_id, &row)?;
             let identity = RowIdentity { number, offer_ref: row.terms.client_reference, offer_id, member_id };
             Ok(identities.push(&identity.offer_ref, &identity)?)
         };
         let header = read_rows(input, format, add_row)?;
+        if !format.has_exact_references {
+            long_ids.check_rounding()?;
+        }
         map_partitions(identities.partition_count(), |index| {
             check_members(identities.read_partition(index)?)
         })

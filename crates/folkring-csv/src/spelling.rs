@@ -12,6 +12,7 @@ use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed}
 use rustc_hash::FxHashMap;
 
 use self::date::DateReading;
+pub(crate) use self::number::SPREADSHEET_DIGIT_COUNT;
 use self::number::{Number, parse_number};
 
 /// Words that programs read as one value: truth values, a missing value, and infinity.
@@ -153,6 +154,7 @@ mod tests {
             ("1234567", &["1,234,567", "1.234.567,00", "1 234 567", "1234567.0"]),
             ("1234", &["1,234", "1.234"]),
             ("1.10", &["1.1", "1,1", "01. Okt", "01.10.2027"]),
+            ("1.123456789612", &["1.12345679"]),
             ("12E3", &["12000"]),
             ("0.00001", &["1e-05"]),
             ("(5)", &["-5"]),

@@ -54,6 +54,10 @@ impl StepRules<'_> {
             Match::Absent if row.terms.quantity == 0 => return Ok(Action::Keep),
             Match::Absent => return Ok(Action::Create),
             Match::Offer(offer) => (offer, None),
+            Match::OtherKey(offer) if !offer.is_open() => {
+                return Ok(Action::LeaveClosed(Some(Box::new(offer.clone()))));
+            }
+            Match::OtherKey(offer) => (offer, Some(offer.offer_id)),
             Match::KeyTaken(offer, key_owner) => (offer, Some(key_owner)),
         };
         let copy_offer = || Box::new(offer.clone());
@@ -102,12 +106,19 @@ impl StepRules<'_> {
     }
 }
 
+/// `key_owner` is `offer` itself if that has another key than the row.
 fn build_taken_key_error(row: &Row, offer: &KnownOffer, key_owner: OfferId) -> crate::Error {
-    let cause = format!(
-        "{:?} is the key of offer {key_owner} and the reference of open offer {}, which has other terms than this row; \
-         write another offer_ref and the offer_id {1} to correct that offer, or cancel it",
-        row.terms.client_reference, offer.offer_id
-    );
+    let (reference, KnownOffer { offer_id, offer_ref, .. }) = (&row.terms.client_reference, offer);
+    let cause = match key_owner == *offer_id {
+        true => format!(
+            "{reference:?} is or was the reference of open offer {offer_id}, which has other terms than this row and the key \
+             {offer_ref:?}; write that key to correct the offer, or a new offer_ref for an additional one"
+        ),
+        false => format!(
+            "{reference:?} is the key of offer {key_owner} and the reference of open offer {offer_id}, which has other terms \
+             than this row; write another offer_ref and the offer_id {offer_id} to correct that offer, or cancel it"
+        ),
+    };
     Column::OfferRef.build_error(row.number, cause)
 }
 

@@ -148,6 +148,24 @@ fn errors_name_the_row_the_column_and_the_cause() {
 }
 
 #[test]
+fn long_member_ids_that_all_end_in_zeros_are_an_error() {
+    let build_file = |ids: &[u64]| {
+        let rows = ids.iter().enumerate().map(|(index, id)| format!("r{index},{id},1,1,2,1,1\n"));
+        format!("{HEADER}\n{}", String::from_iter(rows))
+    };
+    let rounded = build_file(&[7, 1_234_567_890_123_450_000]);
+    assert!(read_offers(&rounded).unwrap_err().starts_with("row 3, column member_id"));
+    assert!(
+        read_formatted_offers(&rounded, FileFormat { has_exact_references: true, ..Default::default() })
+            .is_ok()
+    );
+    for ids in [&[1_234_567_890_123_450_000, u64::MAX][..], &[1_234_567_890_123_450; 5], &[0, 10_u64.pow(18)]]
+    {
+        assert_eq!(read_offers(build_file(ids)).unwrap().len(), ids.len());
+    }
+}
+
+#[test]
 fn groups_distant_rows_of_a_file_that_exceeds_the_buffers() {
     let offer_count = 70_000;
     let rows = (0..2).flat_map(|good| {

@@ -5,7 +5,9 @@ use folkring_book::CompactString;
 use crate::cell::{GROUP_SEPARATORS, is_grouping};
 
 /// The significant digits that a spreadsheet keeps.
-const SPREADSHEET_DIGIT_COUNT: usize = 15;
+pub(crate) const SPREADSHEET_DIGIT_COUNT: usize = 15;
+/// Those that it saves of a fraction in its default format, which has 11 characters.
+const FRACTION_DIGIT_COUNTS: [usize; 2] = [9, 10];
 
 /// `digits` times ten to the power of `exponent`.
 pub(super) struct Number {
@@ -29,19 +31,24 @@ impl Number {
 
     /// The values that remain after a spreadsheet has cut or rounded the digits, or a program has read them as a double.
     pub fn list_roundings(&self) -> Vec<Self> {
-        let Some((kept, rest @ [next, ..])) =
-            self.digits.as_bytes().split_at_checked(SPREADSHEET_DIGIT_COUNT)
-        else {
-            return Vec::new();
-        };
-        let kept = kept.iter().fold(0, |value, digit| 10 * value + u64::from(digit - b'0'));
-        let build =
-            |value: u64| Self::new(self.is_negative, &value.to_string(), self.exponent + rest.len() as i64);
-        let double = format!("{}e{}", self.digits, self.exponent).parse::<f64>().unwrap_or_default();
-        let doubles = [format!("{double}"), format!("{double:.0}")];
-        let doubles = doubles.iter().filter_map(|text| parse_number(text).next());
-        let doubles = doubles.map(|number| Self { is_negative: self.is_negative, ..number });
-        doubles.chain([build(kept), build(kept + u64::from(*next >= b'5'))]).collect()
+        let fraction_counts = FRACTION_DIGIT_COUNTS.into_iter().filter(|_| self.exponent < 0);
+        let mut roundings = Vec::new();
+        for digit_count in fraction_counts.chain([SPREADSHEET_DIGIT_COUNT]) {
+            if let Some((kept, rest @ [next, ..])) = self.digits.as_bytes().split_at_checked(digit_count) {
+                let kept = kept.iter().fold(0, |value, digit| 10 * value + u64::from(digit - b'0'));
+                let build = |value: u64| {
+                    Self::new(self.is_negative, &value.to_string(), self.exponent + rest.len() as i64)
+                };
+                roundings.extend([build(kept), build(kept + u64::from(*next >= b'5'))]);
+            }
+        }
+        if self.digits.len() > SPREADSHEET_DIGIT_COUNT {
+            let double = format!("{}e{}", self.digits, self.exponent).parse::<f64>().unwrap_or_default();
+            let doubles = [format!("{double}"), format!("{double:.0}")];
+            let doubles = doubles.iter().filter_map(|text| parse_number(text).next());
+            roundings.extend(doubles.map(|number| Self { is_negative: self.is_negative, ..number }));
+        }
+        roundings
     }
 }
 

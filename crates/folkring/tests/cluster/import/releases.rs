@@ -29,6 +29,27 @@ fn open_offer_is_adopted_unchanged_also_after_an_edit_of_its_reference() {
 }
 
 #[test]
+fn imported_and_exported_files_with_different_references_share_their_offer_in_either_order() {
+    let exported_rows = ROWS.replace('a', "b");
+    for [first_rows, second_rows] in [[ROWS, &exported_rows], [&exported_rows, ROWS]] {
+        let cluster = start_cluster();
+        let api = Api::for_gateway(&cluster, 0);
+        let offer = post_rows(&api, REQUEST_IDS[1]);
+        api.change_offer(&offer, "edit", json!({ "client_reference": "b" })).expect_success();
+        import_rows(&cluster, first_rows, "").unwrap();
+        let expected = list_open_offers(&api);
+        for option in ["", "--sync"] {
+            assert_eq!(import_rows(&cluster, second_rows, option).unwrap()["added_count"], 0);
+        }
+        let message = import_rows(&cluster, &second_rows.replace(",5,", ",6,"), "--update").unwrap_err();
+        assert!(message.contains("write that key"), "{message}");
+        assert_eq!(list_open_offers(&api), expected);
+        cancel_offer(&api, &offer);
+        assert_eq!(import_rows(&cluster, second_rows, "--sync").unwrap()["closed_count"], 1);
+    }
+}
+
+#[test]
 fn closed_offer_is_not_posted_again_after_an_edit() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
