@@ -97,6 +97,18 @@ fn closed_key_is_reopened_only_as_the_put_allows() {
     api.expect_put(&path, unless_cancelled, "CREATED");
 }
 
+/// Only the transaction that closes an offer records whether its key may be reopened.
+#[test]
+#[should_panic(expected = "the put reopened the key after its owner's cancel")]
+fn known_issue_cancel_that_follows_the_last_fill_keeps_the_key_closed() {
+    let (api, (_, path)) = (Api::for_admin(), allocate_key());
+    let offer = api.expect_put(&path, json!({}), "CREATED");
+    api.change_offer(&offer, "fill", json!({ "quantity": 100 })).expect_success();
+    api.change_offer(&offer, "cancel", json!({})).expect_success();
+    let result = api.put_offer(&path, json!({ "reopen_unless_cancelled": true })).expect_success();
+    assert_eq!(result["put_result"], "CLOSED", "the put reopened the key after its owner's cancel");
+}
+
 #[test]
 fn delayed_duplicate_neither_reverts_a_later_put_nor_reopens_a_cancelled_offer() {
     let (api, (member_id, path)) = (Api::for_admin(), allocate_key());
