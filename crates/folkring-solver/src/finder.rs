@@ -12,7 +12,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
 use crate::live_solver::{LiveSolver, MAX_ROUND_DURATION, REJECTION_BACKOFF, create_thread_pool};
-use crate::{LoopOutcome, MIN_ROUND_DURATION, RoundResult, StopCondition};
+use crate::{LoopOutcome, MIN_ROUND_DURATION, RoundResult, Solver, StopCondition};
 
 /// A call searches at least this long unless its batch is full, so that a caller that waits for the results of each
 /// batch spends most of its time searching.
@@ -41,7 +41,7 @@ struct FinderState {
     /// Loops that no call has returned yet.
     loops: VecDeque<Vec<Leg>>,
     is_idle: bool,
-    /// The replica's revision when a sweep with a truncated search was last repeated.
+    /// The start revision of the call in which a sweep with a truncated search was last repeated.
     repeated_revision: Option<Revision>,
 }
 
@@ -69,8 +69,8 @@ impl LoopFinder {
     }
 
     /// Waits for loops and returns up to `max_count`. No later loop has one of their offers until
-    /// [`Self::release_loop`]. The result is empty only if `stop` applies to a book with every write that was acknowledged
-    /// before the call. With [`StopCondition::Idle`], an outage or a search that reaches its step limit is an error.
+    /// [`Self::release_loop`]. The result is empty only if `stop` applies to the offers that were acknowledged before the call
+    /// and have not changed since. With [`StopCondition::Idle`], an outage or a search that reaches its step limit is an error.
     /// The call waits while the replica is [not fresh](BookFreshness::check_replica). Safe to cancel.
     pub async fn find_loops(&self, max_count: NonZeroUsize, stop: StopCondition) -> Result<Vec<Vec<Leg>>> {
         let mut state = self.state.clone().lock_owned().await;
@@ -82,6 +82,7 @@ impl LoopFinder {
         if state.live.start_revision == UNKNOWN_REVISION && state.revision_read.is_empty() {
             state.revision_read.spawn(read_revision(self.client.clone()));
         }
+        state.live.solver.set_required_revision(Solver::ALL_REVISIONS);
         let mut has_read_revision = false;
         loop {
             let pool = self.pool.clone();
@@ -102,18 +103,18 @@ impl LoopFinder {
             if !state.loops.is_empty() && state.can_use_book() {
                 break;
             }
+            if stop == StopCondition::Idle && !std::mem::replace(&mut has_read_revision, true) {
+                let revision = Revision(self.client.get_revision().await?);
+                state.live.start_revision = revision;
+                state.live.solver.set_required_revision(revision);
+            }
             if state.is_idle {
-                if stop == StopCondition::Idle {
-                    if !std::mem::replace(&mut has_read_revision, true) {
-                        state.live.start_revision = Revision(self.client.get_revision().await?);
+                if stop == StopCondition::Idle && state.can_use_book() && state.live.is_current() {
+                    if state.live.solver.truncated_search_count() == 0 {
+                        break;
                     }
-                    if state.can_use_book() && state.live.is_current() {
-                        if state.live.solver.truncated_search_count() == 0 {
-                            break;
-                        }
-                        state.repeat_truncated_sweep()?;
-                        continue;
-                    }
+                    state.repeat_truncated_sweep()?;
+                    continue;
                 }
                 state.wait_for_change().await;
                 if let (StopCondition::Idle, Some(Err(error))) = (stop, &state.next_update) {
@@ -178,11 +179,11 @@ impl FinderState {
         }
     }
 
-    /// Fills and closures start no new sweep, but may let a truncated search finish. Fails if the book has not changed since
-    /// the last repetition.
+    /// Fills and closures start no new sweep, but may let a truncated search finish. Fails if the sweep has been repeated
+    /// for this start revision, so at most once in a call.
     fn repeat_truncated_sweep(&mut self) -> Result<()> {
         let solver = &mut self.live.solver;
-        let (revision, search_count) = (solver.book().revision(), solver.truncated_search_count());
+        let (revision, search_count) = (self.live.start_revision, solver.truncated_search_count());
         if self.repeated_revision.replace(revision) == Some(revision) {
             let message = format!(
                 "the search from {search_count} offers reached its step limit, so loops may remain at revision {revision}"

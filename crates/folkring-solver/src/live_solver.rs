@@ -101,6 +101,8 @@ impl LiveSolver {
     pub fn record_outcome(&mut self, offer_ids: Vec<OfferId>, outcome: LoopOutcome) {
         let (leg_index, queue, backoff) = match outcome {
             LoopOutcome::Cleared(revision) => {
+                // The loop's fills may have created another loop.
+                self.solver.set_required_revision(revision.max(self.solver.required_revision()));
                 return self.cleared.entry(revision).or_default().extend(offer_ids);
             }
             LoopOutcome::NotCleared { leg_index } => (leg_index, &mut self.rejected, REJECTION_BACKOFF),

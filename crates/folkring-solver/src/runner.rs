@@ -20,7 +20,7 @@ const MAX_PENDING_PROPOSAL_COUNT: usize = 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StopCondition {
-    /// Stop when no loop remains and the book has not changed during a whole sweep.
+    /// Stop when no loop remains among the offers that have not changed since the start and the last cleared loop.
     Idle,
     /// Run until the future is dropped.
     Never,
@@ -40,9 +40,9 @@ pub struct SolverReport {
     /// False until the first snapshot has been downloaded.
     pub has_book: bool,
     pub open_offer_count: usize,
-    /// The replica's revision.
+    /// The replica's revision. After the final sweep, the last revision whose posts and edits that sweep covers.
     pub revision: u64,
-    /// An exhaustive sweep has shown that no loop remains at `revision`.
+    /// An exhaustive sweep has shown that no loop remains among the open offers that have not changed after `revision`.
     pub is_complete: bool,
     /// The offers from which the final sweep reached its step limit. Before that sweep has ended, all open offers,
     /// and at least 1. So it is 0 exactly if `is_complete`.
@@ -124,6 +124,9 @@ impl Runner {
         mut shutdown: BoxFuture<'static, ()>,
     ) -> Result<SolverReport> {
         let mut updates = self.client.follow_book();
+        if stop == StopCondition::Idle {
+            self.live.solver.set_required_revision(self.live.start_revision);
+        }
         loop {
             for _ in 0..updates.len() {
                 updates.try_recv().map_or(Ok(()), |update| self.handle_update(update, stop))?;
@@ -133,11 +136,11 @@ impl Runner {
             let is_fresh = self.freshness.check_replica().is_ok();
             let is_idle = !is_fresh || self.search_loops(|| !updates.is_empty());
             self.report.open_offer_count = self.live.solver.book().len();
-            self.report.revision = self.live.solver.book().revision().0;
             let has_sweep_ended = is_fresh && is_idle && self.proposals.is_empty() && self.live.is_current();
-            self.report.truncated_search_count = match has_sweep_ended {
-                true => self.live.solver.truncated_search_count(),
-                false => self.report.open_offer_count.max(1) as u64,
+            let solver = &self.live.solver;
+            (self.report.revision, self.report.truncated_search_count) = match has_sweep_ended {
+                true => (solver.covered_revision().0, solver.truncated_search_count()),
+                false => (solver.book().revision().0, self.report.open_offer_count.max(1) as u64),
             };
             self.report.is_complete = self.report.truncated_search_count == 0;
             progress.send_modify(|report| report.clone_from(&self.report));

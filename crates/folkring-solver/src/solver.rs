@@ -21,7 +21,8 @@ pub enum RoundResult {
     /// Disjoint loops that are valid on the replica, or none. Their offers are reserved until
     /// [`Solver::release_offer`]. The last leg of each is the seed of its search.
     Loops(Vec<Vec<Leg>>),
-    /// An exhaustive sweep found no loop among the unreserved offers, and nothing has changed since it began.
+    /// An exhaustive sweep found no loop among the unreserved offers, apart from those that have changed after
+    /// [`Solver::covered_revision`].
     Idle,
 }
 
@@ -36,12 +37,18 @@ pub struct Solver {
 }
 
 impl Solver {
+    /// The initial required revision: the solver is idle only after a sweep without any post or edit.
+    pub const ALL_REVISIONS: Revision = Revision(u64::MAX);
+
     /// Sweeps begin at `start_position` modulo the book's size; competing solvers should use different ones.
     pub fn new(book: BookReplica, start_position: u32) -> Self {
         Self {
             graph: Graph::build(&book),
             insertions_until_rebuild: book.len().max(MIN_INSERTIONS_PER_REBUILD),
-            seeds: Seeds { recent: VecDeque::new(), sweep: Sweep::new(book.index_limit(), start_position) },
+            seeds: Seeds {
+                recent: VecDeque::new(),
+                sweep: Sweep::new(book.index_limit(), start_position, Self::ALL_REVISIONS),
+            },
             book,
             reservations: Reservations::default(),
         }
@@ -55,15 +62,34 @@ impl Solver {
             .filter(|&(index, _)| self.reservations.contains(index))
             .filter_map(|(_, offer)| book.find_index(offer.offer_id))
             .for_each(|index| reservations.insert(index));
+        let required_revision = self.required_revision();
         *self = Self { reservations, ..Self::new(book, start_position) };
+        self.set_required_revision(required_revision);
     }
 
     pub fn book(&self) -> &BookReplica {
         &self.book
     }
 
+    pub fn required_revision(&self) -> Revision {
+        self.seeds.sweep.required_revision
+    }
+
+    /// Changes after `revision` start neither a search nor another sweep, so the solver becomes idle although they
+    /// continue. If a later call raises the revision, another sweep covers them.
+    pub fn set_required_revision(&mut self, revision: Revision) {
+        self.seeds.sweep.required_revision = revision;
+    }
+
+    /// An idle solver has searched all open offers whose version is at most this. It is at least the required
+    /// revision once the replica has reached that.
+    pub fn covered_revision(&self) -> Revision {
+        let first_change_revision = self.seeds.sweep.first_change_revision();
+        first_change_revision.map_or(self.book.revision(), |revision| Revision(revision.0.saturating_sub(1)))
+    }
+
     /// The seeds of the latest sweep whose search reached its step limit. If the solver is idle and this is
-    /// 0, no loop remains.
+    /// 0, no loop remains among the offers up to [`Self::covered_revision`].
     pub fn truncated_search_count(&self) -> u64 {
         self.seeds.sweep.truncated_count()
     }
@@ -80,7 +106,12 @@ impl Solver {
             }
         }
         self.book.advance_revision(last_revision);
-        if self.insertions_until_rebuild == 0 {
+        // New values change which offer of a loop finds it, so an exhaustive pass is complete only with one set of values.
+        let sweep = &mut self.seeds.sweep;
+        if self.insertions_until_rebuild == 0 && (!sweep.is_exhaustive() || sweep.is_outdated()) {
+            if sweep.is_exhaustive() {
+                sweep.invalidate_results();
+            }
             self.rebuild_graph();
         }
     }
@@ -96,8 +127,8 @@ impl Solver {
         if let OfferChange::Progress { status: OfferStatus::Open, .. } = change {
             let offer = self.book.apply_change(change).and_then(|index| self.book.get_by_index(index));
             // A fill creates a loop only by leaving a remainder that is exempt from the minimum fill.
-            if offer.is_some_and(|offer| offer.remaining_quantity() < offer.minimum_fill()) {
-                self.seeds.sweep.invalidate_results();
+            if let Some(offer) = offer.filter(|offer| offer.remaining_quantity() < offer.minimum_fill()) {
+                self.seeds.sweep.record_change(offer.version);
             }
             return;
         }
@@ -111,9 +142,10 @@ impl Solver {
             && let Some(offer) = self.book.get_by_index(index)
         {
             self.graph.insert_offer(index, offer);
-            self.seeds.sweep.add_seed(index);
             self.insertions_until_rebuild = self.insertions_until_rebuild.saturating_sub(1);
-            self.enqueue_seed(index);
+            if self.seeds.sweep.add_seed(index, offer.version) {
+                self.enqueue_seed(index);
+            }
         } else if let Some(index) = old_index {
             // The offer has closed, and a later post will reuse its index.
             self.reservations.remove(index);

@@ -1,8 +1,10 @@
 //! Schedules searches from all offers, in passes of increasing effort.
 //!
 //! Fills and closures only remove loops, so a failed search is not repeated at its level. A post or edit
-//! can create a loop through any offer, so then everything is searched again after the last pass.
+//! can create a loop through any offer, so then everything is searched again after the last pass, unless the change
+//! follows the required revision.
 
+use folkring_book::Revision;
 use folkring_client::replica::OfferIndex;
 
 use crate::search::{SearchLimits, SearchResult, UNLIMITED_BEAM_WIDTH};
@@ -13,8 +15,13 @@ const SWEEP_LIMITS: [SearchLimits; 3] = [
     SearchLimits { beam_width: UNLIMITED_BEAM_WIDTH, max_step_count: 1 << 21, is_sweep: true },
 ];
 
+/// The seed level of an offer that changed after the required revision. No pass searches from it.
+const SKIPPED_LEVEL: u8 = u8::MAX;
+
 #[derive(Default)]
 pub(crate) struct Sweep {
+    /// The sweep must cover the changes up to this revision.
+    pub required_revision: Revision,
     /// For each offer index, the lowest level at which its search has not failed.
     seed_levels: Vec<u8>,
     level: u8,
@@ -23,14 +30,20 @@ pub(crate) struct Sweep {
     /// Visited seeds of the current pass that no thread has searched yet.
     pending_seeds: Vec<OfferIndex>,
     needs_repetition: bool,
-    is_outdated: bool,
+    /// The first change since the sweep began that may have created a loop.
+    first_change_revision: Option<Revision>,
     has_level_changed: bool,
     truncated_count: u64,
 }
 
 impl Sweep {
-    pub fn new(index_limit: OfferIndex, position: u32) -> Self {
-        Self { seed_levels: vec![0; index_limit as usize], position: position as usize, ..Self::default() }
+    pub fn new(index_limit: OfferIndex, position: u32, required_revision: Revision) -> Self {
+        Self {
+            required_revision,
+            seed_levels: vec![0; index_limit as usize],
+            position: position as usize,
+            ..Self::default()
+        }
     }
 
     pub fn limits(&self) -> SearchLimits {
@@ -41,25 +54,43 @@ impl Sweep {
         usize::from(self.level) + 1 == SWEEP_LIMITS.len()
     }
 
+    pub fn first_change_revision(&self) -> Option<Revision> {
+        self.first_change_revision
+    }
+
+    /// Whether another sweep must follow this one.
+    pub fn is_outdated(&self) -> bool {
+        self.first_change_revision.is_some_and(|revision| revision <= self.required_revision)
+    }
+
     pub fn truncated_count(&self) -> u64 {
         self.truncated_count
     }
 
-    /// Whether a wider pass has begun on a book without new offers. With the easy loops gone, a new estimate
-    /// of the values makes that pass much cheaper, and no feed waits for it.
+    /// Whether a wider pass has begun in a sweep that is not outdated. With the easy loops gone, a new estimate
+    /// of the values makes that pass much cheaper.
     pub fn take_level_change(&mut self) -> bool {
         std::mem::take(&mut self.has_level_changed)
     }
 
-    /// Records a post or an edit.
-    pub fn add_seed(&mut self, index: OfferIndex) {
+    /// Records a post or an edit, and returns whether the required revision includes it.
+    pub fn add_seed(&mut self, index: OfferIndex, revision: Revision) -> bool {
+        let is_required = revision <= self.required_revision;
         self.seed_levels.resize(self.seed_levels.len().max(index as usize + 1), 0);
-        self.seed_levels[index as usize] = 0;
-        self.invalidate_results();
+        self.seed_levels[index as usize] = if is_required { 0 } else { SKIPPED_LEVEL };
+        self.record_change(revision);
+        is_required
     }
 
+    /// Records a change that may have created a loop.
+    pub fn record_change(&mut self, revision: Revision) {
+        self.first_change_revision =
+            Some(self.first_change_revision.map_or(revision, |first| first.min(revision)));
+    }
+
+    /// Makes another sweep follow, whatever revision is required.
     pub fn invalidate_results(&mut self) {
-        self.is_outdated = true;
+        self.record_change(Revision(0));
     }
 
     /// Makes the sweep return to the seeds that had a loop.
@@ -126,9 +157,10 @@ impl Sweep {
             self.needs_repetition = false;
         } else if !self.is_exhaustive() {
             self.level += 1;
-            self.has_level_changed = !self.is_outdated;
-        } else if self.is_outdated {
-            *self = Self::new(self.seed_levels.len() as OfferIndex, self.position as u32);
+            self.has_level_changed = !self.is_outdated();
+        } else if self.is_outdated() {
+            *self =
+                Self::new(self.seed_levels.len() as OfferIndex, self.position as u32, self.required_revision);
         } else {
             return false;
         }
@@ -143,7 +175,7 @@ mod tests {
 
     #[test]
     fn pass_yields_a_seed_once_although_its_search_has_not_ended() {
-        let mut sweep = Sweep::new(10, 4);
+        let mut sweep = Sweep::new(10, 4, Revision(0));
         for seed_index in sweep.take_seeds(32).into_iter().filter(|&seed_index| seed_index != 7) {
             sweep.record_result(seed_index, &SearchResult::NotFound);
         }

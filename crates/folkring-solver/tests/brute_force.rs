@@ -277,3 +277,63 @@ fn sweep_clears_rings_of_three_to_eight_legs_only() {
         assert_eq!(solve_until_idle(&mut Solver::new(book, 0)), expected);
     }
 }
+
+fn post_offer(solver: &mut Solver, offer: Offer) {
+    let version = solver.book().revision().next();
+    solver.apply_frame(&[OfferChange::Whole(Offer { version, ..offer })], version);
+}
+
+#[test]
+fn becomes_idle_although_a_post_precedes_every_round() {
+    let mut solver = Solver::new(BookReplica::default(), 0);
+    solver.set_required_revision(Revision(3));
+    let mut offer_ids = Vec::new();
+    let is_idle = (0..1000).any(|offer_id| {
+        // After the first ring, all offers exchange the same two goods in one direction.
+        let offer = build_ring_offer(if offer_id < 3 { offer_id } else { 3 * offer_id }, Revision(0));
+        post_offer(&mut solver, offer);
+        let RoundResult::Loops(loops) = solver.search_loops(|_| false) else { return offer_id >= 3 };
+        offer_ids.extend(loops.iter().flatten().map(|leg| leg.offer_id.0));
+        false
+    });
+    assert!(is_idle && offer_ids.len() == 3, "is_idle {is_idle}, offer_ids {offer_ids:?}");
+    assert!((Revision(3)..solver.book().revision()).contains(&solver.covered_revision()));
+
+    for offer_id in [1, 2] {
+        post_offer(&mut solver, build_ring_offer(9000 + offer_id, Revision(0)));
+    }
+    solver.set_required_revision(solver.book().revision());
+    assert_eq!(reserve_until_idle(&mut solver).len(), 3);
+    assert_eq!(solver.covered_revision(), solver.book().revision());
+}
+
+/// Posts or edits 24 offers of one member, which form no loop, so that the estimated value of `good` is the lowest.
+fn lower_estimated_value(solver: &mut Solver, good: u32) {
+    for index in 0..24 {
+        let price = if index % 3 == good { 1 } else { 4 };
+        let (give_good, want) = match index % 2 {
+            0 => (Good(index % 3), Want { good: Good(9), limit_give: 1, limit_receive: price }),
+            _ => (Good(9), Want { good: Good(index % 3), limit_give: price, limit_receive: 1 }),
+        };
+        let (offer_id, member_id) = (OfferId(100 + u64::from(index)), MemberId(100));
+        post_offer(
+            solver,
+            Offer { offer_id, member_id, give_good, wants: [want].into(), quantity: 100, ..Offer::default() },
+        );
+    }
+}
+
+#[test]
+fn edits_that_change_the_estimated_values_hide_no_loop_from_the_exhaustive_pass() {
+    for (old_good, new_good) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let mut solver = Solver::new(BookReplica::default(), 0);
+        (0..3).for_each(|offer_id| post_offer(&mut solver, build_ring_offer(offer_id, Revision(0))));
+        (0..12).for_each(|_| lower_estimated_value(&mut solver, old_good));
+        solver.set_required_revision(solver.book().revision());
+        // The reserved loop keeps the exhaustive pass unfinished.
+        assert_eq!(reserve_until_idle(&mut solver), [0, 1, 2]);
+        (0..12).for_each(|_| lower_estimated_value(&mut solver, new_good));
+        (0..3).for_each(|offer_id| solver.release_offer(OfferId(offer_id)));
+        assert_eq!(reserve_until_idle(&mut solver), [0, 1, 2], "old_good {old_good}, new_good {new_good}");
+    }
+}

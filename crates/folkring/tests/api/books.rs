@@ -14,6 +14,7 @@ use serde_json::json;
 use crate::support::*;
 
 mod freshness;
+mod steady_writes;
 
 async fn wait_for_book(book: &LiveBook, is_available: bool) {
     let wait = async {
