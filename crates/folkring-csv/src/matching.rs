@@ -115,8 +115,33 @@ pub(crate) fn match_rows<'a>(
             None => {}
         }
     }
+    if checks_spellings {
+        check_ids_as_references(rows, &matches, &by_id)?;
+    }
     omitted_offers.retain(|offer| by_id.contains_key(&offer.offer_id));
     Ok(MemberMatches { matches, omitted_offers })
+}
+
+/// An export that cannot see keys and references, as with a solver's token, has ids as `offer_ref`. Of a member's consecutive
+/// numbers, one in 4,096 can be such an id by coincidence, so at least half of the new rows must have one.
+fn check_ids_as_references(
+    rows: &[Row],
+    matches: &[Match],
+    omitted_offers: &FxHashMap<OfferId, &KnownOffer>,
+) -> Result<()> {
+    let new_rows = Vec::from_iter(rows.iter().zip(matches).filter(|(_, found)| **found == Match::Absent));
+    let is_id = |row: &&Row| {
+        let offer = row.terms.client_reference.parse().ok().and_then(|id| omitted_offers.get(&OfferId(id)));
+        offer.is_some_and(|offer| offer.terms.give_good == row.terms.give_good)
+    };
+    let id_rows = Vec::from_iter(new_rows.iter().map(|(row, _)| *row).filter(is_id));
+    let Some(row) = id_rows.first().filter(|_| 2 * id_rows.len() >= new_rows.len()) else { return Ok(()) };
+    let cause = format!(
+        "{:?} is the id of an offer that has another key or reference, as in an export with a solver's token; export again \
+         with a trader's token, or pass --exact-references if the row is another offer",
+        row.terms.client_reference
+    );
+    Err(Column::OfferRef.build_error(row.number, cause))
 }
 
 /// The offers that may have been adopted, by the `offer_ref` that an export gave them before. An open offer takes precedence.
@@ -232,6 +257,20 @@ mod tests {
         assert_eq!(match_row(&offers, "a", 2, 2), Ok(Match::KeyTaken(&offers[1], OfferId(3))));
         assert_eq!(match_row(&offers[..2], "a", 0, 2), Ok(Match::KeyTaken(&offers[1], OfferId(1))));
         assert!(match_row(&offers, "b", 3, 3).unwrap_err().contains("offer 3 has the key \"a\""));
+    }
+
+    #[test]
+    fn id_of_an_omitted_offer_is_an_error_as_a_reference_unless_it_is_one_of_a_series() {
+        let offers = [build_offer(4100, "a", true, Open)];
+        assert!(match_row(&offers, "4100", 0, 4100).unwrap_err().contains("is the id of an offer"));
+        let rows = ["4099", "4100", "4101"].map(|reference| {
+            let terms = OfferTerms { client_reference: reference.into(), ..OfferTerms::default() };
+            Row { number: 2, offer_id: 0, filled_quantity: 0, terms }
+        });
+        assert_eq!(
+            match_rows(&rows, &offers, &FxHashMap::default(), true).unwrap().matches,
+            [Match::Absent; 3]
+        );
     }
 
     #[test]

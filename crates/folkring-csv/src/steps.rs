@@ -65,6 +65,9 @@ impl StepRules<'_> {
             // An offer that has expired already would be reopened by every sync.
             let can_reopen =
                 row.terms.quantity > 0 && row.terms.expires_at.is_none_or(|time| time > self.start_time);
+            if is_sync && can_reopen && offer.status == OfferStatus::Filled {
+                check_absent_columns(row, offer, self.header)?;
+            }
             return Ok(match is_sync && can_reopen {
                 true => Action::Reopen(copy_offer()),
                 false => Action::LeaveClosed(Some(copy_offer())),
@@ -128,7 +131,7 @@ fn check_absent_columns(row: &Row, offer: &KnownOffer, header: &Header) -> Resul
     for ((column, old_value), (_, new_value)) in cells {
         if old_value != new_value && header.field_indexes[column as usize].is_none() {
             let cause = format!(
-                "the file lacks this column, but open offer {} has {}; add the column with that value to keep it, or \
+                "the file lacks this column, but offer {} has {}; add the column with that value to keep it, or \
                  with an empty cell to clear it",
                 offer.offer_id,
                 format_cell(column, old_value)

@@ -97,6 +97,16 @@ fn sync_of_many_members_cancels_only_their_offers_and_does_not_reopen_an_expired
 }
 
 #[test]
+fn sync_does_not_restock_a_filled_offer_without_a_term_for_which_the_file_has_no_column() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    import_text(&cluster, &format!("{HEADER},minimum_fill\na,1,1,5,2,1,1,5\n"), "").unwrap();
+    fill_offer(&api, &get_keyed_offer(&api, "a"), 5);
+    let message = import_rows(&cluster, &format_rows(&[("a", 5)]), "--sync").unwrap_err();
+    assert!(message.contains("column minimum_fill: the file lacks this column"), "{message}");
+}
+
+#[test]
 fn keys_decide_after_the_retention_has_removed_their_offers() {
     let cluster = start_custom_cluster(3, &["fill_retention_ms=2000", "revision_retention_ms=1000"]);
     let api = Api::for_gateway(&cluster, 0);
