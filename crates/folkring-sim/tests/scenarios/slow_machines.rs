@@ -236,5 +236,6 @@ fn roles_stay_when_all_machines_are_slow() {
         let counts = SWITCH_COUNTERS.map(|name| get_counter(&run, name));
         println!("{fault:?}: {SWITCH_COUNTERS:?} are {counts:?}");
         assert!(counts.iter().zip(max_counts).all(|(&count, max_count)| count <= max_count));
+        assert!(counts[0] + counts[1] <= 1, "the leader changed more than once");
     }
 }

@@ -230,6 +230,25 @@ fn known_issue_recovery_is_refused_if_a_shard_without_stored_slices_has_a_droppe
     fixture.recover_and_verify();
 }
 
+/// Every storage disk is intact, but no other shard has the last write of the machine logs. About one seed in twelve gets there.
+#[test]
+#[should_panic(expected = "no disk shows whether it was committed")]
+fn known_issue_recovery_is_refused_if_a_shard_without_stored_slices_ends_with_an_unconfirmed_write() {
+    for seed in 0..100 {
+        let fixture = &mut Fixture::new(SimulationConfig::new(seed, 3, 3));
+        fixture.run_workload(150, MILLISECOND);
+        let lagging = fixture.get_replicas();
+        fixture.stall_machine_logs();
+        block_log(fixture, lagging.into());
+        fixture.run_workload(50, MILLISECOND);
+        recover_without_first_shard(fixture, |_| false);
+        fixture.run_workload(50, MILLISECOND);
+        delete_recovered_slices(fixture);
+        lose_all_logs(fixture);
+        recover_from_shards(fixture);
+    }
+}
+
 /// Two intact replicas should suffice, but nothing proves that the third did not follow the previous generation.
 #[test]
 #[should_panic(expected = "is absent or empty")]
