@@ -19,7 +19,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use crate::earlier_imports::find_imported_offer;
 use crate::header::Column;
 use crate::known_offers::{KnownOffer, KnownOffers};
-use crate::matching::{have_equal_terms, match_rows};
+use crate::matching::{Match, have_equal_terms, match_rows};
 use crate::plan::{ListedOffer, format_entries, insert_entry};
 use crate::reader::Row;
 use crate::steps::{Action, Step, StepRules};
@@ -138,7 +138,9 @@ impl Import {
             let changed_goods = FxHashSet::from_iter(changed_offers.map(|offer| offer.terms.give_good));
             for (row, &row_match) in rows.iter().zip(&found.matches) {
                 actions.push(match rules.select_action(row, row_match)? {
-                    Action::Create if imported_offers.contains_key(&row.number) => {
+                    Action::Create
+                        if row_match == Match::Absent && imported_offers.contains_key(&row.number) =>
+                    {
                         (Action::LeaveClosed(None), false)
                     }
                     Action::Create => (

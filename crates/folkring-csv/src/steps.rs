@@ -50,25 +50,29 @@ impl StepRules<'_> {
     /// Fails for a row that no write can import.
     pub fn select_action(&self, row: &Row, found: Match) -> Result<Action> {
         let is_sync = self.mode == ImportMode::Sync;
+        // An offer that has expired already would be reopened by every sync.
+        let can_reopen = is_sync
+            && row.terms.quantity > 0
+            && row.terms.expires_at.is_none_or(|time| time > self.start_time);
         let (offer, key_owner) = match found {
             Match::Absent if row.terms.quantity == 0 => return Ok(Action::Keep),
             Match::Absent => return Ok(Action::Create),
             Match::Offer(offer) => (offer, None),
             Match::OtherKey(offer) if !offer.is_open() => {
-                return Ok(Action::LeaveClosed(Some(Box::new(offer.clone()))));
+                return Ok(match can_reopen && offer.status != OfferStatus::Cancelled {
+                    true => Action::Create,
+                    false => Action::LeaveClosed(Some(Box::new(offer.clone()))),
+                });
             }
             Match::OtherKey(offer) => (offer, Some(offer.offer_id)),
             Match::KeyTaken(offer, key_owner) => (offer, Some(key_owner)),
         };
         let copy_offer = || Box::new(offer.clone());
         if !offer.is_open() {
-            // An offer that has expired already would be reopened by every sync.
-            let can_reopen =
-                row.terms.quantity > 0 && row.terms.expires_at.is_none_or(|time| time > self.start_time);
-            if is_sync && can_reopen && offer.status == OfferStatus::Filled {
+            if can_reopen && offer.status == OfferStatus::Filled {
                 check_absent_columns(row, offer, self.header)?;
             }
-            return Ok(match is_sync && can_reopen {
+            return Ok(match can_reopen {
                 true => Action::Reopen(copy_offer()),
                 false => Action::LeaveClosed(Some(copy_offer())),
             });

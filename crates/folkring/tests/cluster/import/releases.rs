@@ -50,6 +50,19 @@ fn imported_and_exported_files_with_different_references_share_their_offer_in_ei
 }
 
 #[test]
+fn sync_restocks_a_filled_offer_that_was_adopted_under_another_key() {
+    let cluster = start_cluster();
+    let api = Api::for_gateway(&cluster, 0);
+    let offer = post_rows(&api, REQUEST_IDS[1]);
+    api.change_offer(&offer, "edit", json!({ "client_reference": "b" })).expect_success();
+    import_rows(&cluster, &ROWS.replace('a', "b"), "").unwrap();
+    fill_offer(&api, &offer, 5);
+    for (option, added_count) in [("", 0), ("--sync", 1), ("--sync", 0)] {
+        assert_eq!(import_rows(&cluster, ROWS, option).unwrap()["added_count"], added_count);
+    }
+}
+
+#[test]
 fn closed_offer_is_not_posted_again_after_an_edit() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
