@@ -9,7 +9,7 @@ use std::time::Duration;
 use folkring_flow::catch_up::{CatchUpBudget, Credit, compute_budget_bytes};
 use folkring_role::Context;
 use folkring_wire::sequencer::membership::RaftId;
-use folkring_wire::sequencer::message::SequencerMessage;
+use folkring_wire::sequencer::message::{Sender, SequencerMessage};
 use folkring_wire::{Instant, Message};
 use raft::eraftpb::{Message as LibraryMessage, MessageType};
 
@@ -51,6 +51,7 @@ impl Consensus {
     }
 
     pub fn send_paced_appends(&mut self, context: &mut Context) {
+        let Sender { liveness, tick_clock, .. } = self.describe_sender(context);
         let (now, log) = (context.now, &self.raft.store().log);
         let timers = &mut self.catch_up_timers;
         if log.applied().index() >= timers.awaited_index {
@@ -61,10 +62,12 @@ impl Consensus {
         let burst_bytes = compute_budget_bytes(context, MAX_BURST_DURATION);
         for (&follower, peer) in &mut self.peers {
             let PacedAppends { queue, credit } = &mut peer.paced_appends;
-            while let Some((byte_count, message)) =
+            while let Some((byte_count, mut message)) =
                 queue.pop_front_if(|_| is_stalled || !credit.is_exhausted())
             {
                 credit.spend_bytes(if is_stalled { 0 } else { byte_count });
+                // The follower would take the time in this queue for a delay of the leader.
+                (message.sender.liveness, message.sender.tick_clock) = (liveness, tick_clock);
                 context.send_message(follower, Message::Sequencer(message));
             }
             credit.limit_bytes(burst_bytes);

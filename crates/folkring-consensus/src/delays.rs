@@ -58,10 +58,13 @@ impl Consensus {
     /// end of each poll.
     pub fn stamp_messages(&mut self, context: &mut Context) {
         self.activity.observe_position(context.now, self.applied().position);
-        // A commit shows that a majority hears the leader, so no quorum can suspect it.
-        let interval = context.get_busy_interval();
-        if self.is_leader() && context.is_due(self.activity.committed_at + interval) {
-            self.send_due_hellos(context, interval);
+        if self.is_leader() {
+            // A commit shows that a majority hears the leader, so then only a follower that catches up needs a `Hello`.
+            let interval = context.get_busy_interval();
+            let is_stalled = context.is_due(self.activity.committed_at + interval);
+            let is_catching_up =
+                |peer| self.peers.get(&peer).is_some_and(|peer| !peer.paced_appends.queue.is_empty());
+            self.send_due_hellos(context, interval, |peer| is_stalled || is_catching_up(peer));
         }
         let futile_handover_count = self.slow_leader.futile_handover_count();
         for action in &mut context.actions {
@@ -77,8 +80,8 @@ impl Consensus {
         voters.filter(|&voter| context.now < self.activity.busy_until && voter != context.node_id).collect()
     }
 
-    fn send_due_hellos(&self, context: &mut Context, interval: Duration) {
-        for peer in self.list_measured_peers(context) {
+    fn send_due_hellos(&self, context: &mut Context, interval: Duration, is_needed: impl Fn(NodeId) -> bool) {
+        for peer in self.list_measured_peers(context).into_iter().filter(|&peer| is_needed(peer)) {
             let is_to_peer = |action: &Action| matches!(action, Action::Send { to, message: Message::Sequencer(_) } if *to == peer);
             if context.is_due(self.round_trips.get_send_time(peer) + interval)
                 && !context.actions.iter().any(is_to_peer)
@@ -94,7 +97,7 @@ impl Consensus {
         let peers = self.list_measured_peers(context);
         self.round_trips.retain_peers(&peers);
         self.slow_leader.retain_peers(&peers);
-        self.send_due_hellos(context, HELLO_INTERVAL);
+        self.send_due_hellos(context, HELLO_INTERVAL, |_| true);
         if context.now < self.timers.comparison_due_at {
             return;
         }

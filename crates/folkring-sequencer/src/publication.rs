@@ -64,7 +64,6 @@ impl Publication {
 
     pub fn clear_subscriptions(&mut self) {
         self.publisher.clear_subscriptions();
-        self.notice_requests.clear();
     }
 
     pub fn handle_subscriber_message(&mut self, context: &Context, from: NodeId, message: SubscriberMessage) {
@@ -72,10 +71,7 @@ impl Publication {
     }
 
     pub fn handle_notice_request(&mut self, context: &Context, follower: NodeId) {
-        // A follower supplies no subscriber before its first notice.
-        if self.notice_requests.insert(follower, context.now).is_none() {
-            (self.heartbeat_pacer, self.last_notice.1) = Default::default();
-        }
+        self.notice_requests.insert(follower, context.now);
     }
 
     pub fn is_in_tail(&self, position: Position) -> bool {

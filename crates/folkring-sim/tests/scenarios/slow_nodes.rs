@@ -6,7 +6,7 @@ use folkring_protocol::{
 };
 use folkring_sim::{BudgetRun, CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND};
 
-/// Below every timeout.
+/// Too short for a node to count as dead.
 const MACHINE_DELAY: Microseconds = 120 * MILLISECOND;
 const MAX_NORMAL_LATENCY: Microseconds = 80 * MILLISECOND;
 
@@ -56,9 +56,10 @@ fn only_the_children_of_a_slow_relay_leave_it() {
             .count();
         let previous_count = get_counter(&run, "stream_slow_source_switches");
         delay_node(&mut run, relay);
-        run.measure_traffic(300 * MILLISECOND);
+        // Later, the silence at the start of the delay can make a child use an alternate for a while.
+        run.measure_traffic(40 * MILLISECOND);
         assert!(count_lagging_gateways(&mut run, MACHINE_DELAY / 2) >= child_count, "height {height}");
-        run.measure_traffic(4 * SECOND);
+        run.measure_traffic(4_260 * MILLISECOND);
         assert_eq!(count_lagging_gateways(&mut run, MACHINE_DELAY / 2), 0, "height {height}");
         assert_eq!(
             get_counter(&run, "stream_slow_source_switches") - previous_count,

@@ -3,10 +3,11 @@
 //! Run with `--nocapture` for the simulated figures in `journal/cheap-takeover.md`.
 
 use folkring_protocol::{MachineId, Role};
-use folkring_sim::{BudgetRun, Cluster, CrashKind, MILLISECOND, SECOND};
+use folkring_sim::{BudgetRun, Cluster, CrashKind, MILLISECOND, SECOND, SimulationConfig};
 
 use super::faults::{cut_off_machine, cut_power};
 use super::load_run::{LoadRun, ORDINARY_RATE};
+use crate::fixture::Fixture;
 
 const PEAK_RATE: usize = ORDINARY_RATE * 3 / 2;
 
@@ -124,6 +125,40 @@ fn dead_node_is_replaced_although_stalls_end_each_term_before_the_replacement_de
     run.measure_traffic(8 * SECOND);
     assert_eq!(crate::slow_nodes::get_counter(&run, "sequencer_takeovers"), 2);
     assert!(!run.simulation.cluster.map.nodes.contains_key(&proxy));
+}
+
+#[test]
+fn pauses_between_writes_cause_no_suspicion() {
+    let mut run = LoadRun::start_large_cluster(0, 1);
+    for pause_ms in [30, 100, 450, 550, 950, 1_500] {
+        run.offer_load(1, 1);
+        run.offer_load(0, pause_ms);
+    }
+    assert_eq!(run.get_counter("sequencer_suspicions"), 0);
+}
+
+#[test]
+fn follower_that_catches_up_does_not_suspect_the_leader() {
+    let mut config = SimulationConfig::new(0, 9, 1);
+    (config.settings.catch_up_bytes_per_s, config.settings.window_entries) = (50_000, 1 << 16);
+    let mut run = LoadRun::from_fixture(Fixture::new(config));
+    let machine_id = run.fixture.get_machine(run.fixture.list_sequencers()[1]);
+    cut_off_machine(&mut run.fixture.cluster, machine_id);
+    run.offer_load(2, 1_500);
+    run.fixture.cluster.network.clear_faults();
+    run.offer_load(2, 300);
+    let initial_count = run.get_counter("sequencer_suspicions");
+    run.offer_load(2, 1_000);
+    let revisions = run
+        .fixture
+        .list_sequencers()
+        .into_iter()
+        .map(|node_id| run.fixture.cluster.get_status(node_id).unwrap().revision.0);
+    assert!(
+        revisions.min().unwrap() + 200 < run.fixture.cluster.log.get_last_revision().0,
+        "no follower lags"
+    );
+    assert_eq!(run.get_counter("sequencer_suspicions"), initial_count);
 }
 
 #[test]
