@@ -1,0 +1,137 @@
+# A cheap takeover
+
+At 1.5 times the base load, the failure of the leader stopped clearing for 380 to 420 ms on 100 one-core servers, and for 346 to 408 ms on 30 local machines.
+Nine tenths of that was the election timeout of 320 ms. It was so long because a stall and a death look alike, and a wrong election was expensive. A leader
+that stalled for 250 ms in every second kept leading, and one whose packets were 60 ms late caused refusals. The aim was a gap of 100 ms.
+
+Figures are **simulated** unless a section says otherwise: 100 machines, hops of 0.4 to 1.5 ms, a tick of 5 ms, and a leader with four times the ordinary capacity
+(`cargo test -p folkring-sim --test scenarios takeovers -- --nocapture`). Each is from one seed.
+
+## One rule: the age of the leader's newest message
+
+Three mechanisms replaced a bad leader: the election timeout for silence, an early campaign for a closed connection, and a [deposition](saturated-links.md) for a
+saturated link. A follower now asks only when the newest message that it has from the leader was *sent*. The least delayed message of the last second maps the
+leader's clock to its own, so distance does not count, but silence, a new delay and a growing backlog all do. The deposition, with its exemption for a busy CPU, is gone.
+
+The timeout is two missed messages, 20 ms for a stall, and the follower's round trip to a majority. A message is due every 1.5 ticks, and at least every 10 ms. That gives
+40 ms on one host, about 50 on one-core servers, and 65 with 22 ms between zones. The 20 ms fit the silences of a live leader on 100 real servers, which were counted before the change:
+
+| Silences above | 20 ms | 30 | 40 | 50 | 60 | 80 |
+|---|---|---|---|---|---|---|
+| A quiet 45 s, at any one follower | 52 | 10 | 2 | 2 | 1 | 1 |
+| The same, at three of four followers at once | 5 | 2 | 0 | 0 | 0 | 0 |
+| 42 s with a leader that lost 18 to 56% of its time, at any one follower | 445 | 145 | 70 | 39 | 25 | 9 |
+| The same, at three at once | 54 | 12 | 8 | 4 | 2 | 0 |
+
+So one follower must never decide alone, and a quorum errs mostly about machines that are worth leaving.
+
+## Where the gap goes
+
+| Phase, in ms since the failure | Before | After | After, on one host with real processes |
+|---|---|---|---|
+| A quorum suspects the leader, and one campaigns | 340 to 360 | 40 | 40 |
+| Pre-vote won | | 43 | |
+| Vote won, after two syncs | | 48 | |
+| First commit; the proxies and the top relays are told | About 370 | 52 | 43 |
+| The subscribers have their new sources, and the caches the inherited entries | | 56 | |
+| The first results reach the clients | 383 | 67 | 51 to 55 |
+
+The first column has the timer's constants and the measured gap, the second a trace of all messages, and the third the nodes' logs. On one-core servers the election took 10 ms,
+and the rest 35 to 50. Finding the new leader, the reports and the resubscriptions cost one round trip each and overlap, as [before](leader-failover.md).
+
+## What each change gains alone
+
+Each row disables only that change.
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| Suspicion by a quorum | The leader fails: gap and p99 | 383, 390 ms | 67, 65 ms |
+| | Its packets become 60 ms late: p99 | 196 ms | 66 ms |
+| A suspecting follower holds back the leader's appends | The leader stalls for 42 ms: gap | Over 197 ms | 45 ms |
+| A voter stays pledged to a pre-vote | The same | Over 197 ms | 45 ms |
+| The longest log campaigns first | The leader's zone fails: gap and p99 | 83, 108 ms | 67, 70 ms |
+| A follower's own stall extends its deadline | All machines lose 30% for 8 s: suspicions, takeovers | 36, 1 | 1, 0 |
+| Backoff | Every leader stalls for 100 ms twice a second, for 10 s: takeovers | 20 | 3 |
+| The backlog leaves the proxies in portions | The leader fails: gap and p99 | 83, 76 ms | 67, 65 ms |
+| | The same at scale 10 in a burst: gap and recovery | 117, 300 ms | 86, 100 ms |
+| The old leader sends its state after it has stepped down | Two needless takeovers in 38 s | A dead proxy is not replaced | It is |
+| A gateway leaves a proxy that ignores a probe which another answers | A proxy fails: p99 | 336 ms | 57 ms |
+| A subscriber takes an alternate after 100 ms instead of 250, and the next after 40 | Two followers that supply storage fail | Feeds stall for over 200 ms | A gap of 104 ms |
+| A high load is no evidence of a queue | All sequencers become 15 ms late at 72% load: refusals in 2.5 s | 8,424 | 0 |
+| The successor inherits the credits' baseline | The leader fails: gap | 63 to 68 ms | **The same** |
+
+Without the held appends or the pledge, a leader that resumes just then lengthens the voters' logs between the pre-vote and the vote. The candidate loses, but its term deposes
+the leader, and only the long timeout helps. That was the expensive kind of wrong takeover.
+
+**The credits' collapse had another cause than we thought.** We had blamed their restart at an election, but a new leader already left the old grants in place for a second. The inherited
+baseline replaces that warm-up and two special cases, and gained nothing that we could measure. The real cause was that a leader above 70% load took any latency above its
+target for a queue. It ended the leases, the throughput fell to the credits divided by the latency, and the credits followed the throughput down. Only a steadily rising
+latency, or one above 300 ms, now counts. The overload scenarios pass with that: at five times the load, the cancel p99 went from 71 to 80 ms.
+
+## Wrong guesses and failures
+
+- **Backing off after every takeover.** On real servers, the second and third injected failure met a doubled timeout, and cost 146 and 169 ms. Now only a takeover counts whose
+  old leader is heard again within 320 ms.
+- **The latest round trip in the timeout.** One stall of a follower doubled its timeout. It is now the least of a second.
+- **A message from the leader to every follower in every interval.** The follower behind a forwarder added 80 packets/s at the leader, which exceeded its budget. A commit already proves that a
+  majority hears the leader, so it sends those messages only while nothing commits.
+- **Pledging to any pre-vote.** A voter that was cut off from the leader repeated its hopeless one, and kept the only possible successor waiting.
+- **Removing the overload exemption of the handover,** which we expected the cheap takeover to make needless. A leader at its CPU limit then handed over during a burst, and its successor certified
+  the backlog again. The cancel p99 rose to 250 to 350 ms, and a bulk load at 60 ms fell from 6,279 to 4,899 writes/s. The exemption stays.
+- **A commit notice as soon as a follower asks the new leader** changed no gap by more than 2 ms, and was removed.
+- **A shorter timeout for subscribers only under load** fired at the end of each load, and made a machine log subscribe to a fourth follower. The timeout now always includes one idle heartbeat.
+- **A warm window** was not built. The leader returned no candidate for another validation in these failovers, and the proxies repeat theirs from their caches in about 3 ms. It would add a rule on which safety depends.
+
+The new schedules also exposed a fault of the controller. It tripled the replacement delay while a quarter of the machines was silent, so the first machines that returned
+made all the others overdue. The silence now counts at a third of its rate instead.
+
+## What assumed the long timeout
+
+No read uses a lease, and Raft sees only delayed messages and an early campaign. Held appends pass the guards for old disks when they are released, and a quorum of suspicions
+counts restarted voters as a quorum of votes does. The Raft tick of 20 ms, and with it the liveness of peers and the expiry of their clock estimates, is unchanged. The controller's timers
+were the one dependency, because only a handover passed them on.
+
+## Results with real processes
+
+**30 local machines** on a host with 32 cores, release builds: `folkring bench benchmarks/workloads/fault-matrix.toml --machines 30`. Commits 5f259aa and e8a2570 ran alternately, once whole and twice for the first
+54 and 32 s. The second also has other changes, among them those for [a returning domain](domain-return.md). Cells give the range over the pauses, partitions and power losses. No history had a violation.
+
+| Fault | Before | After |
+|---|---|---|
+| Leader: gap, and the worst second's p99 (5 faults) | 354 to 387, 371 to 434 ms | 48 to 53, 48 to 55 ms |
+| Its packets are 60 ms late: gap, p99, refusals (1) | 204 ms, 1,524 ms, 117,362 | 49 ms, 53 ms, 0 |
+| Proxy: p99 (5) | 261 to 276 ms | 35 to 68 ms |
+| Feed gateway or storage machine: p99 | 16 to 89 ms | 10 to 83 ms |
+| A failure domain without the leader: p99, slow seconds (4) | 358 to 537 ms, 2 to 4 | 237 to 260 ms, 1 to 2 |
+| Its return: p99 | 51 to 111 ms | 36 to 103 ms |
+| Refusals after a pause, a partition and a power loss of the domain | 0, 88, 521 | 0, **1,796**, 9 |
+| Median second's p99 in the three runs | 21.5, 22.3, 12.7 ms | 16.2, 19.7, 18.8 ms |
+| Elections at five times the load for 10 s, which did not saturate this host | 0 | 0 |
+
+In a local partition, clients still reach the gateways that are cut off, and those refuse writes: 6,671 before and 5,519 after. We think that the refusals after the return come from the same gateways, but did not check.
+The leader changed exactly once per fault of its own.
+
+**100 one-core servers,** one whole run of that workload with commit a3b60b1 ([details](failover-on-real-machines.md)): the leader's pause, partition and power loss cost gaps of 103, 104 and 88 ms, at a p99 of 137, 133
+and **189** ms. So the target is missed narrowly there. About 50 ms are the timeout, and the rest is about ten hops and three syncs between machines that stall. A failed proxy cost a p99 of 130 to 150 ms. There was one
+needless takeover in 178 s, with a gap of 77 ms, and none in a quiet minute.
+
+That run also showed that a follower which catches up suspected a live leader every 30 to 60 ms, because its paced appends carried the time at which they were queued. They now carry their send time.
+That last fix ran only in the simulator.
+
+## What remains
+
+- **Distant zones.** With 22 ms between zones nothing is suspected, but a failure costs 173 to 194 ms: the timeout, and five round trips from the suspicion to a result. The pre-vote
+  repeats what the quorum of suspicions has shown, and could be dropped for one of them.
+- **A split vote, and a second failure during the election,** still wait for the long timeout. So does the first write after half a second without one.
+- **The clients of a dead gateway** wait 250 ms. They now move to another zone, which saves the second and third move after a zone's loss.
+
+### One rule for standing alternatives
+
+The leader's rule would serve every link. Each hop that a request waits for should promise a message per busy interval, also when it has nothing to report, and stamp it with its send time. The
+receiver then needs no probe to tell a dead or late neighbour from a stall behind it, and one timeout, `Context::get_silence_timeout`, replaces the others.
+
+1. **Gateway to client:** an empty result batch while writes wait. The client's 250 ms could then fall to about 60 without every client moving during a takeover.
+2. **Proxy to gateway:** the same, with whether the proxy hears a leader. That replaces the search, its rounds and the reply deadline that this change added.
+3. **Log subscriptions:** a relay's own heartbeat beside the forwarded one, so that only the children of the failed relay move.
+4. **A budget:** a receiver that finds its neighbour overdue uses the alternative *as well*, for at most a tenth of its traffic over 20 s, and stays with the one that answers first. The backoff of the
+   takeover is such a budget, and could be the shared type.
