@@ -60,7 +60,7 @@ struct FileId {
 
 /// Returns a checksum followed by the compressed encoding of `value`.
 pub(crate) fn encode_object(value: &impl Serialize) -> Bytes {
-    let compressed = lz4_flex::block::compress_prepend_size(&folkring_protocol::codec::encode_value(value));
+    let compressed = lz4_flex::block::compress_prepend_size(&folkring_wire::codec::encode_value(value));
     [&xxh3_64(&compressed).to_le_bytes()[..], &compressed].concat().into()
 }
 

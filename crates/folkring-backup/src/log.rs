@@ -2,9 +2,9 @@
 
 use anyhow::{Result, ensure};
 use folkring_book::Revision;
-use folkring_protocol::batch::{CommittedBatch, Control};
-use folkring_protocol::map::{TimeFloors, TimeRewind};
-use folkring_protocol::shard::backup::BackupRequest;
+use folkring_wire::backup::BackupRequest;
+use folkring_wire::batch::{CommittedBatch, Control};
+use folkring_wire::map::{TimeFloors, TimeRewind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::archive::encode_object;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use folkring_book::{Revision, Slot};
-use folkring_protocol::shard::restore::StateDigest;
+use folkring_shard::restore::StateDigest;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::LogRange;

@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use folkring_book::{Revision, SLOT_COUNT, Slot};
-use folkring_protocol::map::SlotSet;
-use folkring_protocol::shard::restore::{ClusterRestore, RestoreError, StateDigest};
+use folkring_shard::restore::{ClusterRestore, RestoreError, StateDigest};
+use folkring_wire::map::SlotSet;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 
@@ -194,9 +194,9 @@ impl Loader<'_> {
 mod tests {
     use std::sync::Arc;
 
-    use folkring_protocol::topology::{TopologyOptions, plan_cluster};
-    use folkring_protocol::{ClusterMap, Settings};
     use folkring_storage::MemoryFileSystem;
+    use folkring_topology::{TopologyOptions, plan_cluster};
+    use folkring_wire::{ClusterMap, Settings};
 
     use super::*;
     use crate::archive::encode_json;

@@ -5,8 +5,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use folkring_book::Revision;
 use folkring_client::{Client, v1};
-use folkring_protocol::codec::encode_value;
-use folkring_protocol::shard::backup::{BACKUP_FORMAT_VERSION, BackupRequest, BackupStart};
+use folkring_wire::backup::{BACKUP_FORMAT_VERSION, BackupRequest, BackupStart};
+use folkring_wire::codec::encode_value;
 use serde::de::DeserializeOwned;
 
 pub(crate) fn is_expired(error: &anyhow::Error) -> bool {

@@ -14,9 +14,9 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use folkring_book::{Revision, Slot, UnixMillis};
-use folkring_protocol::batch::CommittedBatch;
-use folkring_protocol::map::TimeRewind;
-use folkring_protocol::shard::restore::find_export_times;
+use folkring_shard::restore::find_export_times;
+use folkring_wire::batch::CommittedBatch;
+use folkring_wire::map::TimeRewind;
 
 use crate::catalog::{LOG_PREFIX, LogRange, SnapshotId};
 use crate::end::is_damage;
@@ -294,7 +294,7 @@ async fn find_last_match<T: Copy, R>(
 
 #[cfg(test)]
 mod tests {
-    use folkring_protocol::batch::Position;
+    use folkring_wire::batch::Position;
 
     use super::*;
     use crate::archive::encode_object;
@@ -384,7 +384,7 @@ mod tests {
 
     /// Writes a snapshot of format 3 with one `SlotRecord::Horizons`, whose `restored_revisions` are `values`.
     async fn write_snapshot_horizons(archive: &Archive, revision: Revision, log_time: u64, values: &[u64]) {
-        let chunk = folkring_protocol::codec::encode_value(&(3_u8, log_time, [0_u8; 3], values, [0_u8; 2]));
+        let chunk = folkring_wire::codec::encode_value(&(3_u8, log_time, [0_u8; 3], values, [0_u8; 2]));
         let parts = vec![format!("snapshots/{revision}")];
         archive.write_bytes(&parts[0], encode_object(&vec![(Slot(0), Bytes::from(chunk))])).await.unwrap();
         let name = SnapshotId { revision, start_revision: revision }.format_manifest_name();

@@ -26,7 +26,7 @@ use folkring_host::machine::Machine;
 use folkring_host::operator::Operator;
 use folkring_host::tls::CertificateAuthority;
 use folkring_host::token::{self, IssuedToken};
-use folkring_protocol::{ClusterMap, MachineId};
+use folkring_wire::{ClusterMap, MachineId};
 use uuid::Uuid;
 
 use crate::setting_limits::check_settings;

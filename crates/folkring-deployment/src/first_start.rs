@@ -12,7 +12,7 @@ use folkring_book::Revision;
 use folkring_host::bundle::SavedMap;
 use folkring_host::machine::Machine;
 use folkring_host::operator::Operator;
-use folkring_protocol::Role;
+use folkring_wire::Role;
 
 /// Lets the sequencer of `machine`, if it has one, found the cluster. Returns false and changes nothing if
 /// the machine has run before or a reachable sequencer shows that the cluster already has state.

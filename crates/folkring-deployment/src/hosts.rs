@@ -8,8 +8,8 @@ use std::num::NonZeroU16;
 
 use anyhow::{Context, Result, ensure};
 use folkring_host::addresses::parse_loopback_address;
-use folkring_protocol::ClusterMap;
-use folkring_protocol::map::MachineAddress;
+use folkring_wire::ClusterMap;
+use folkring_wire::map::MachineAddress;
 use rustls::pki_types::ServerName;
 
 pub const DEFAULT_BASE_PORT: u16 = 7400;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use folkring_protocol::MachineId;
+use folkring_wire::MachineId;
 
 use crate::directory::ClusterDirectory;
 use crate::local::{LocalCluster, LocalClusterOptions};

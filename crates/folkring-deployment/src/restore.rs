@@ -11,9 +11,9 @@ use folkring_host::bundle::ClusterConfig;
 use folkring_host::files::{
     create_private_directory, read_json, remove_directory, remove_file, sync_parent_directory, write_json,
 };
-use folkring_protocol::shard::restore::ClusterRestore;
-use folkring_protocol::{ClusterMap, MachineId, NodeId};
+use folkring_shard::restore::ClusterRestore;
 use folkring_storage::{FileSystem, RealFileSystem};
+use folkring_wire::{ClusterMap, MachineId, NodeId};
 
 use crate::directory::ClusterDirectory;
 use crate::setting_limits::check_settings;

@@ -4,7 +4,8 @@
 //! prevents a start.
 
 use anyhow::{Result, ensure};
-use folkring_protocol::{MAX_DERIVED_TICK_US, Settings};
+use folkring_role::MAX_DERIVED_TICK_US;
+use folkring_wire::Settings;
 
 /// Scheduling and a sync take this long now and then on any machine.
 const MIN_EXCHANGE_MS: u64 = 50;

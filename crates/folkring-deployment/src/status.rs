@@ -8,7 +8,7 @@ use anyhow::Result;
 use folkring_host::machine::{Machine, ProcessState};
 use folkring_host::operator::{Operator, find_leader};
 use folkring_host::status::{ClusterStatus, MachineStatus, Observation, SequencerViews};
-use folkring_protocol::{MachineId, NodeId};
+use folkring_wire::{MachineId, NodeId};
 
 use crate::directory::ClusterDirectory;
 use crate::upgrade::{HOST_UPGRADE_STEPS, check_wire_versions};

@@ -1,11 +1,11 @@
 //! Calls about the cluster and its callers rather than the book.
 
 use folkring_api::v1;
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_host::addresses::{format_endpoint, list_endpoints};
 use folkring_host::token::{MAX_SUBJECT_BYTES, decode_expiry};
-use folkring_protocol::Role;
-use folkring_protocol::admin::AdminCommand;
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_wire::Role;
+use folkring_wire::admin::AdminCommand;
 
 use crate::Service;
 use crate::auth::Caller;

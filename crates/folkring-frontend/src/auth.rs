@@ -14,7 +14,7 @@ use folkring_api::Timestamp;
 use folkring_api::v1::{self, Reason};
 use folkring_book::{MemberId, Subject};
 use folkring_host::token::{Claims, Role, Verifier};
-use folkring_protocol::map::{Authorization, TokenIdentity, compute_fingerprint};
+use folkring_wire::map::{Authorization, TokenIdentity, compute_fingerprint};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;

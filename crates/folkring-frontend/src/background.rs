@@ -15,8 +15,8 @@ use std::time::Duration;
 use folkring_api::v1::{self, Reason};
 use folkring_book::{Revision, UnixMillis};
 use folkring_host::process_usage::read_thread_cpu_time;
-use folkring_protocol::background::{BackgroundBudget, OVERDUE_SHARE_FACTOR};
-use folkring_protocol::batch::CommittedBatch;
+use folkring_role::background::{BackgroundBudget, OVERDUE_SHARE_FACTOR};
+use folkring_wire::batch::CommittedBatch;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -49,8 +49,8 @@ impl SharedBudget {
         Self { budget: Mutex::default(), load_percent: AtomicU8::new(0), origin: Instant::now() }
     }
 
-    fn read_clock(&self) -> folkring_protocol::Instant {
-        folkring_protocol::Instant::default() + self.origin.elapsed()
+    fn read_clock(&self) -> folkring_wire::Instant {
+        folkring_wire::Instant::default() + self.origin.elapsed()
     }
 
     /// Returns the end of the step's pause. A step that cannot have its pause before `deadline` is not charged.
@@ -282,7 +282,7 @@ impl Service {
 #[cfg(test)]
 mod tests {
     use folkring_book::MemberFill;
-    use folkring_protocol::batch::Position;
+    use folkring_wire::batch::Position;
 
     use super::*;
 

@@ -1,12 +1,12 @@
 //! The call through which `folkring backup` reads slots and the log.
 
 use folkring_api::v1;
+use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_host::token::get_unix_time_ms;
-use folkring_protocol::codec::encode_value;
-use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
-use folkring_protocol::map::{TimeFloors, TimeRewinds};
-use folkring_protocol::query::{Scan, ScanItems, ScanTable};
-use folkring_protocol::shard::backup::{BACKUP_FORMAT_VERSION, BackupPage, BackupRequest, BackupStart};
+use folkring_wire::backup::{BACKUP_FORMAT_VERSION, BackupPage, BackupRequest, BackupStart};
+use folkring_wire::codec::encode_value;
+use folkring_wire::map::{TimeFloors, TimeRewinds};
+use folkring_wire::query::{Scan, ScanItems, ScanTable};
 
 use crate::Service;
 use crate::auth::Caller;

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use folkring_api::v1::{self, Reason};
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_host::machine::Machine;
 use folkring_host::operator::Operator;
 use folkring_host::status::Observation;
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
 use futures::future::{Either, maybe_done, select};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};

@@ -1,6 +1,6 @@
 //! Splits a stream's messages into encoded writes, and reads each one's class and tag without decoding it.
 //!
-//! [`folkring_protocol::gateway::intake`] decides what happens to them.
+//! [`folkring_gateway::intake`] decides what happens to them.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,8 +9,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use folkring_api::MAX_BATCH_WRITE_COUNT;
 use folkring_api::v1::Reason;
-use folkring_protocol::gateway::WriteClass;
-use folkring_protocol::gateway::intake::{self, BYTES_PER_WEIGHT};
+use folkring_gateway::intake::BYTES_PER_WEIGHT;
+use folkring_gateway::{WriteClass, intake};
 use futures::FutureExt;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 

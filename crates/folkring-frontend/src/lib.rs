@@ -50,7 +50,7 @@ use anyhow::Context;
 use folkring_host::bundle::ClusterConfig;
 use folkring_host::machine::Machine;
 use folkring_host::token::Verifier;
-use folkring_protocol::NodeId;
+use folkring_wire::NodeId;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
@@ -82,7 +82,7 @@ struct Service {
     snapshots: snapshot::Snapshots,
     statistics: statistics::StatisticsHandle,
     status_probe: cluster_status::StatusProbe,
-    submitted_weights: Arc<folkring_protocol::gateway::intake::ClassWeights>,
+    submitted_weights: Arc<folkring_gateway::intake::ClassWeights>,
 }
 
 /// Starts serving. The caller must be inside a tokio runtime and must drive the returned [`FrontEnd`]; dropping it

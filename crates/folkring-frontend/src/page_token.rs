@@ -6,7 +6,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use folkring_book::Revision;
-use folkring_protocol::query::{Scan, ScanCursor, ScanTable};
+use folkring_wire::query::{Scan, ScanCursor, ScanTable};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ApiError, ApiResult};

@@ -7,8 +7,8 @@ use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::v1::{self, Reason};
 use folkring_book::limits::MAX_REQUEST_ID_BYTES;
 use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision, Want, check_offer_key};
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
-use folkring_protocol::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
+use folkring_gateway::{ReadRequest, ReadResponse};
+use folkring_wire::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
 
 use crate::Service;
 use crate::auth::Caller;

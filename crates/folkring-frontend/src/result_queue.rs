@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use folkring_book::{Commit, Effect, WriteResult};
-use folkring_protocol::StageTimes;
+use folkring_wire::StageTimes;
 use tokio::sync::mpsc;
 
 use crate::fleets::Fleet;

@@ -10,7 +10,7 @@ use folkring_api::v1;
 use folkring_host::addresses::format_endpoint;
 use folkring_host::status::ClusterState;
 use folkring_host::token::get_unix_time_ms;
-use folkring_protocol::Role;
+use folkring_wire::Role;
 use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;

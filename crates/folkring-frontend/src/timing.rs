@@ -7,7 +7,7 @@ use axum::http::HeaderValue;
 use axum::response::Response;
 use folkring_api::v1;
 use folkring_book::WriteResult;
-use folkring_protocol::StageTimes;
+use folkring_wire::StageTimes;
 
 use crate::metrics::OperationKind;
 

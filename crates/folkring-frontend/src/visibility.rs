@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use folkring_api::columns::compact::Encoder;
-use folkring_protocol::query::ColumnChunk;
+use folkring_wire::query::ColumnChunk;
 
 use crate::auth::Caller;
 

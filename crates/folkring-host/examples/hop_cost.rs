@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use folkring_host::tls::{CertificateAuthority, MachineCredentials};
 use folkring_host::transport::{Address, Event, Identity, Listener, Transport, bind_tcp};
-use folkring_protocol::{Channel, NodeId};
+use folkring_wire::{Channel, NodeId};
 
 const RING_SIZE: usize = 3;
 const ROUND_COUNT: usize = 20_000;

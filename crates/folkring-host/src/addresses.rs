@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use anyhow::{Context, Result};
-use folkring_protocol::{ClusterMap, MachineId, NodeId, Role};
+use folkring_wire::{ClusterMap, MachineId, NodeId, Role};
 use tokio::net::TcpListener;
 
 use crate::bundle::ClusterConfig;

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use folkring_protocol::{ClusterMap, MachineId, Settings};
+use folkring_wire::{ClusterMap, MachineId, Settings};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 

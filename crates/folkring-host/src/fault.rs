@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use folkring_protocol::MachineId;
+use folkring_wire::MachineId;
 use serde::{Deserialize, Serialize};
 
 /// Network faults affect the links between nodes of different machines. Only `Delay` and `BandwidthLimit` also

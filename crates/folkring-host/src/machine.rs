@@ -16,7 +16,7 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use folkring_protocol::{ClusterMap, MachineId, NodeId, Role};
+use folkring_wire::{ClusterMap, MachineId, NodeId, Role};
 use rustix::process::{Flock, FlockType, Pid, Signal};
 use serde::{Deserialize, Serialize};
 

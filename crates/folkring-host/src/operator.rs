@@ -13,8 +13,8 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use folkring_protocol::status::{ClusterStatus, NodeExit, NodeStatus};
-use folkring_protocol::{Channel, ClusterMap, MachineId, Message, NodeId, Role};
+use folkring_wire::status::{ClusterStatus, NodeExit, NodeStatus};
+use folkring_wire::{Channel, ClusterMap, MachineId, Message, NodeId, Role};
 use futures::FutureExt;
 use futures::future::{join_all, select};
 use rand::seq::IteratorRandom;

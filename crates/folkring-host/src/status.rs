@@ -9,8 +9,8 @@ mod tests;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use folkring_protocol::map::REPLICA_COUNT;
-use folkring_protocol::{ClusterMap, Role};
+use folkring_wire::map::REPLICA_COUNT;
+use folkring_wire::{ClusterMap, Role};
 use serde::{Deserialize, Serialize};
 
 pub use self::diagnosis::format_bytes;

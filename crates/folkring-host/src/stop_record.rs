@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use folkring_protocol::NodeId;
+use folkring_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{read_json, remove_file, write_json};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use folkring_protocol::{ClusterMap, NodeId, Role};
+use folkring_wire::{ClusterMap, NodeId, Role};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::time_slice::set_short_time_slice;
@@ -181,7 +181,7 @@ fn select_core_index(map: &ClusterMap, node_id: NodeId, core_count: usize) -> Op
 
 #[cfg(test)]
 mod tests {
-    use folkring_protocol::topology::{TopologyOptions, plan_cluster};
+    use folkring_topology::{TopologyOptions, plan_cluster};
 
     use super::*;
 

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::task::{Context, Poll};
 
-use folkring_protocol::{DiskCompletion, DiskJob, DiskLane};
+use folkring_role::{DiskCompletion, DiskJob, DiskLane};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::affinity::{NodeAffinity, ThreadAffinity};

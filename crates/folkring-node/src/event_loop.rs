@@ -19,10 +19,12 @@ use folkring_host::operator::NodeReport;
 use folkring_host::process_usage::read_process_usage;
 use folkring_host::token::get_unix_time_ms;
 use folkring_host::transport::{Event, Transport};
-use folkring_protocol::sequencer::Sequencer;
-use folkring_protocol::status::CONTENTION_GAUGE;
-use folkring_protocol::{Action, Channel, ClusterMap, Message, Node, NodeId};
+use folkring_protocol::Node;
+use folkring_role::Action;
+use folkring_sequencer::Sequencer;
 use folkring_timer::DeadlineTimer;
+use folkring_wire::status::CONTENTION_GAUGE;
+use folkring_wire::{Channel, ClusterMap, Message, NodeId};
 use rustix::process::{Signal, getppid, kill_process};
 use tokio::task::coop::unconstrained;
 use uuid::Uuid;
@@ -129,12 +131,10 @@ impl EventLoop {
     fn update_clock(&mut self) -> Instant {
         let now = Instant::now();
         let wall_clock = get_unix_time_ms();
-        self.node
-            .set_time(folkring_protocol::Instant((now - self.started_at).as_micros() as u64), wall_clock);
+        self.node.set_time(folkring_wire::Instant((now - self.started_at).as_micros() as u64), wall_clock);
         let boot_time = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
-        self.node.context.boot_clock = folkring_protocol::Instant(
-            boot_time.tv_sec as u64 * 1_000_000 + boot_time.tv_nsec as u64 / 1_000,
-        );
+        self.node.context.boot_clock =
+            folkring_wire::Instant(boot_time.tv_sec as u64 * 1_000_000 + boot_time.tv_nsec as u64 / 1_000);
         now
     }
 

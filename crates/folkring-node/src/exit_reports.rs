@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::Result;
 use folkring_host::machine::{Machine, ProcessState};
 use folkring_host::operator::Operator;
-use folkring_protocol::status::NodeExit;
-use folkring_protocol::{Instant, NodeId};
+use folkring_wire::status::NodeExit;
+use folkring_wire::{Instant, NodeId};
 
 /// Every health report of the machine repeats the reason. The supervisor's log has all of it.
 const MAX_EXIT_REASON_CHARS: usize = 400;

@@ -11,8 +11,8 @@ use folkring_host::files::read_json;
 use folkring_host::machine::{Machine, RELOAD_SIGNAL};
 use folkring_host::transport::Transport;
 use folkring_host::transport::shaping::{Interface, Route, set_client_routes};
-use folkring_protocol::{ClusterMap, MachineId};
 use folkring_storage::VolatileFileSystem;
+use folkring_wire::{ClusterMap, MachineId};
 use tokio::signal::unix::{Signal, signal};
 
 /// An emulated slow disk charges each sync a write and a flush.

@@ -30,10 +30,12 @@ use folkring_host::machine::Machine;
 use folkring_host::stop_record::StopRecord;
 use folkring_host::tls::MachineCredentials;
 use folkring_host::transport::{Identity, Listener, Transport};
-use folkring_protocol::sequencer::Sequencer;
-use folkring_protocol::shard::Shard;
-use folkring_protocol::{ClusterMap, Node, NodeConfig, NodeId, Role};
+use folkring_protocol::Node;
+use folkring_role::NodeConfig;
+use folkring_sequencer::Sequencer;
+use folkring_shard::Shard;
 use folkring_storage::{FileSystem, ObjectStore, RealFileSystem, VolatileFileSystem};
+use folkring_wire::{ClusterMap, NodeId, Role};
 use rustix::process::{Pid, Resource, Signal, getppid, getrlimit, set_parent_process_death_signal};
 
 pub use self::affinity::run_outside_reserved_cores;

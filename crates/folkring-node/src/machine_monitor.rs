@@ -6,8 +6,9 @@ use std::time::Duration;
 use folkring_host::bundle::ClusterConfig;
 use folkring_host::host_usage::CpuTimes;
 use folkring_host::machine::Machine;
-use folkring_protocol::status::MachineReport;
-use folkring_protocol::{ClusterMap, Context, Settings};
+use folkring_role::Context;
+use folkring_wire::status::MachineReport;
+use folkring_wire::{ClusterMap, Settings};
 use serde_json::json;
 
 use crate::disk_forecast::DiskForecast;

@@ -8,8 +8,8 @@ use std::io::Result;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 
-use folkring_protocol::codec::{decode_value, encode_value};
-use folkring_protocol::sequencer::DurableMark;
+use folkring_consensus::durable_mark::DurableMark;
+use folkring_wire::codec::{decode_value, encode_value};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 /// Exceeds the longest encoding. Zero bytes decode as no mark.

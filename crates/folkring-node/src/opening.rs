@@ -12,8 +12,10 @@ use std::time::Instant;
 use anyhow::Result;
 use folkring_host::addresses::resolve_node_address;
 use folkring_host::transport::{Event, Identity, Transport};
-use folkring_protocol::status::{NodeHealth, NodeStatus, RoleStatus};
-use folkring_protocol::{ClusterMap, Message, Node, NodeConfig, NodeId, Role, Settings};
+use folkring_protocol::Node;
+use folkring_role::NodeConfig;
+use folkring_wire::status::{NodeHealth, NodeStatus, RoleStatus};
+use folkring_wire::{ClusterMap, Message, NodeId, Role, Settings};
 use rustix::process::Pid;
 use tokio_util::sync::CancellationToken;
 
@@ -96,7 +98,7 @@ mod tests {
 
     use folkring_host::addresses::format_socket_name;
     use folkring_host::transport::Listener;
-    use folkring_protocol::topology::plan_cluster;
+    use folkring_topology::plan_cluster;
 
     use super::*;
 

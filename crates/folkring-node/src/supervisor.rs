@@ -19,7 +19,7 @@ use folkring_host::files::{
 use folkring_host::machine::{Machine, ProcessState, ProcessTable, RELOAD_SIGNAL, RESTART_SIGNAL};
 use folkring_host::process_usage::raise_descriptor_limit;
 use folkring_host::transport::frame::WIRE_VERSION;
-use folkring_protocol::{ClusterMap, NodeId, Role};
+use folkring_wire::{ClusterMap, NodeId, Role};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};

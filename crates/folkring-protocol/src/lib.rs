@@ -6,9 +6,7 @@
 
 mod keepalive;
 mod node;
-mod paths;
 mod read_monitor;
 mod unreadable_file;
 
 pub use node::{Node, StartError};
-pub use paths::*;

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use folkring_book::{LegTerms, OfferIdentity, Operation, Revision, UnixMillis, Wants};
-use folkring_protocol::gateway::PreparedWrite;
-use folkring_protocol::proxy::CandidateEncoder;
-use folkring_protocol::validation::{Answer, BatchName, Check};
-use folkring_protocol::{Context, Message, Settings};
+use folkring_proxy::CandidateEncoder;
+use folkring_role::Context;
+use folkring_wire::task::PreparedWrite;
+use folkring_wire::validation::{Answer, BatchName, Check};
+use folkring_wire::{Message, Settings};
 
 use crate::requests::RequestGenerator;
 use crate::synthetic_offers::{GOOD, KnownOffer};

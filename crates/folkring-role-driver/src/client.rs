@@ -10,7 +10,7 @@ use folkring_book::Revision;
 use folkring_client::{Connector, Stub};
 use folkring_host::addresses::format_endpoint;
 use folkring_host::token;
-use folkring_protocol::NodeId;
+use folkring_wire::NodeId;
 use futures::StreamExt;
 use futures::channel::mpsc::unbounded;
 use tokio::runtime::Builder;

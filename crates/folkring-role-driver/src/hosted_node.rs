@@ -10,16 +10,19 @@ use std::time::Instant;
 
 use anyhow::{Result, bail};
 use folkring_book::{Revision, UnixMillis, WriteResult};
+use folkring_gateway::GatewayOutput;
 use folkring_host::addresses::{bind_host_port, resolve_node_address};
 use folkring_host::transport::{Event, Identity, Listener, Transport};
 use folkring_node::DiskLanes;
 use folkring_node::Envelope;
-use folkring_protocol::batch::{CommittedBatch, Position};
-use folkring_protocol::gateway::{GatewayOutput, PreparedWrite};
-use folkring_protocol::stream::{FetchReply, PublisherMessage};
-use folkring_protocol::validation::{BatchName, ValidationPart, ValidationReply};
-use folkring_protocol::{Action, ClusterMap, MachineId, Message, Node, NodeConfig, NodeId, Role, Settings};
+use folkring_protocol::Node;
+use folkring_role::{Action, NodeConfig};
 use folkring_storage::MemoryFileSystem;
+use folkring_wire::batch::{CommittedBatch, Position};
+use folkring_wire::stream::{FetchReply, PublisherMessage};
+use folkring_wire::task::PreparedWrite;
+use folkring_wire::validation::{BatchName, ValidationPart, ValidationReply};
+use folkring_wire::{ClusterMap, MachineId, Message, NodeId, Role, Settings};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::candidates::CandidateSource;
@@ -45,7 +48,7 @@ pub struct HostedNode {
     /// When each unanswered validation part was sent to a target, by round and replica.
     validation_times: BTreeMap<(BatchName, NodeId), u64>,
     /// The last report of each replica on a target.
-    report_expander: folkring_protocol::stream::ReportExpander,
+    report_expander: folkring_stream::ReportExpander,
     durable_revisions: BTreeMap<NodeId, Revision>,
 }
 
@@ -132,7 +135,7 @@ impl HostedNode {
     fn run_turn(&mut self, task: &mut Context) -> Result<Instant> {
         let now_us = self.driver.clock.read_us();
         let now = self.driver.clock.convert_to_instant(now_us);
-        self.node.set_time(folkring_protocol::Instant(now_us), self.driver.clock.convert_to_unix_ms(now_us));
+        self.node.set_time(folkring_wire::Instant(now_us), self.driver.clock.convert_to_unix_ms(now_us));
         let mut events = Vec::new();
         let has_more_input = self.transport.poll_receive(task, now, |event| events.push(event));
         for event in events {

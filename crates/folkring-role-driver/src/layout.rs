@@ -9,9 +9,9 @@ use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::{DEFAULT_BASE_PORT, parse_host_list};
 use folkring_host::bundle::{ClusterConfig, SavedMap};
 use folkring_host::files::{read_json, write_json};
-use folkring_protocol::map::{Load, MachineAddress};
-use folkring_protocol::topology::{RoleCounts, Sharing, TopologyOptions, plan_cluster};
-use folkring_protocol::{ClusterMap, MachineId, NodeId, Role, ShardId};
+use folkring_topology::{RoleCounts, Sharing, TopologyOptions, plan_cluster};
+use folkring_wire::map::{Load, MachineAddress};
+use folkring_wire::{ClusterMap, MachineId, NodeId, Role, ShardId};
 
 const TARGETS_FILE_NAME: &str = "targets.json";
 const PORTS_PER_HOSTED_MACHINE: u16 = 8;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 
 use folkring_book::{Revision, UnixMillis};
-use folkring_protocol::MachineId;
+use folkring_wire::MachineId;
 use hdrhistogram::Histogram;
 
 pub struct Clock {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use folkring_host::host_usage::HostUsage;
 use folkring_host::operator::{NodeReport, Operator};
-use folkring_protocol::{MachineId, NodeId};
+use folkring_wire::{MachineId, NodeId};
 
 use crate::layout::{LEADER, Layout};
 use crate::measurements::{Durations, StepSamples};

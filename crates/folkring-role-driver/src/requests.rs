@@ -8,8 +8,8 @@ use folkring_book::{
     Commit, Edit, Effect, Leg, MemberId, Offer, OfferId, OfferState, OfferStatus, Operation, Proposal,
     Revision, Slot, WriteRequest,
 };
-use folkring_protocol::NodeId;
-use folkring_protocol::map::SlotSet;
+use folkring_wire::NodeId;
+use folkring_wire::map::SlotSet;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_host::operator::Operator;
-use folkring_protocol::{Message, NodeId, Role};
+use folkring_wire::{Message, NodeId, Role};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;

@@ -8,8 +8,8 @@ use folkring_book::{
     Good, LegTerms, MemberId, OfferId, OfferIdentity, OfferState, OfferTerms, Revision, SLOT_COUNT, Want,
     Wants,
 };
-use folkring_protocol::codec::{append_value, decode_values};
-use folkring_protocol::validation::{Answer, Check};
+use folkring_wire::codec::{append_value, decode_values};
+use folkring_wire::validation::{Answer, Check};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const LOT_QUANTITY: u64 = 100;

@@ -6,7 +6,9 @@
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use folkring_book::{Edit, MemberId, Offer, OfferChange, OfferId, Operation, StateEdit};
-use folkring_protocol::{MachineId, Role, Settings, ShardId, map::Load, topology::TopologyOptions};
+use folkring_topology::TopologyOptions;
+use folkring_wire::map::Load;
+use folkring_wire::{MachineId, Role, Settings, ShardId};
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{CrashKind, MILLISECOND, Microseconds, SECOND, Simulation, SimulationConfig, Workload};

@@ -10,13 +10,11 @@ use std::collections::BTreeMap;
 
 use folkring_book::store::StoredOffer;
 use folkring_book::{Offer, OfferChange, OfferId, Receipt, RequestKey, Revision, Slot};
-use folkring_protocol::{
-    Message,
-    batch::{CommittedBatch, Detail, Position},
-    codec::decode_value,
-    sequencer::Sequencer,
-    stream::{FetchReply, PublisherMessage},
-};
+use folkring_sequencer::Sequencer;
+use folkring_wire::Message;
+use folkring_wire::batch::{CommittedBatch, Detail, Position};
+use folkring_wire::codec::decode_value;
+use folkring_wire::stream::{FetchReply, PublisherMessage};
 
 use self::generations::Generations;
 use crate::Microseconds;

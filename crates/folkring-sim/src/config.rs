@@ -1,10 +1,8 @@
 //! The cluster's size, its settings and the latencies of its hardware.
 
-use folkring_protocol::{
-    Settings,
-    map::{Load, Plan},
-    topology::TopologyOptions,
-};
+use folkring_topology::TopologyOptions;
+use folkring_wire::Settings;
+use folkring_wire::map::{Load, Plan};
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{MILLISECOND, Microseconds, Random};

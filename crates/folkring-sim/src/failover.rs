@@ -5,7 +5,8 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use folkring_book::{Revision, WriteResult};
-use folkring_protocol::{ClusterMap, Message, NodeId, Role, stream::PublisherMessage};
+use folkring_wire::stream::PublisherMessage;
+use folkring_wire::{ClusterMap, Message, NodeId, Role};
 use rand::RngExt;
 
 use crate::{

@@ -7,8 +7,10 @@
 use std::collections::BTreeMap;
 
 use folkring_book::{SLOT_COUNT, Slot};
-use folkring_protocol::{MachineId, NodeId, Role, ShardId, admin::AdminCommand, gateway::ReadRequest};
+use folkring_gateway::ReadRequest;
 use folkring_storage::{MemoryDiskSnapshot, MemoryFileSystem};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::{MachineId, NodeId, Role, ShardId};
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},

@@ -1,6 +1,6 @@
 //! The random fault that destroys the sequencers' log under load, and the operator's response to it.
 
-use folkring_protocol::{Message, NodeId, Role};
+use folkring_wire::{Message, NodeId, Role};
 use rand::{
     RngExt,
     seq::{IteratorRandom, SliceRandom},

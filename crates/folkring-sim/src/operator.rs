@@ -5,11 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use folkring_protocol::{
-    MachineId, Message, NodeId, Role,
-    sequencer::LOST_LOG_CONDITION,
-    wire::recovery::{AcceptanceRequest, AcceptanceResult},
-};
+use folkring_wire::recovery::{AcceptanceRequest, AcceptanceResult};
+use folkring_wire::status::LOST_LOG_CONDITION;
+use folkring_wire::{MachineId, Message, NodeId, Role};
 
 use crate::{Cluster, Envelope, SECOND, Simulation, cluster::PROBE_NODE_ID};
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use clap::ValueEnum;
-use folkring_protocol::query::ScanTable;
+use folkring_wire::query::ScanTable;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
 use crate::{

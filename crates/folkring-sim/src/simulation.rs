@@ -1,11 +1,9 @@
 //! Advances a cluster and its clients, and ends a run by requiring recovery and checking the history.
 
 use folkring_book::{Effect, MemberId, Offer, Operation, UnknownCause, WriteRequest, WriteResult};
-use folkring_protocol::{
-    NodeId, ShardId,
-    gateway::{ReadError, ReadRequest, ReadResponse},
-    query::{Scan, ScanTable},
-};
+use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_wire::query::{Scan, ScanTable};
+use folkring_wire::{NodeId, ShardId};
 use rand::RngExt;
 
 use crate::{Clients, Cluster, MILLISECOND, Microseconds, RequestIndex, SECOND, SimulationConfig, Workload};

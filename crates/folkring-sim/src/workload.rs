@@ -4,10 +4,8 @@ use folkring_book::{
     CompactString, Edit, Good, Leg, MemberId, Offer, OfferId, OfferStatus, OfferTerms, Operation, Proposal,
     Put, Reopen, RequestId, Revision, StateEdit, UnixMillis, VersionCheck, Want, Wants, WriteRequest,
 };
-use folkring_protocol::{
-    gateway::ReadRequest,
-    query::{FillSelection, OfferSelection, Order, Scan, ScanTable},
-};
+use folkring_gateway::ReadRequest;
+use folkring_wire::query::{FillSelection, OfferSelection, Order, Scan, ScanTable};
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},

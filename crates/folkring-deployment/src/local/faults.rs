@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use folkring_host::fault::{ActiveFaults, Fault};
 use folkring_host::files::{remove_directory, write_unsynced_file};
 use folkring_host::machine::{Machine, RELOAD_SIGNAL};
-use folkring_protocol::MachineId;
+use folkring_wire::MachineId;
 use rustix::process::Signal;
 
 use super::LocalCluster;

@@ -10,9 +10,9 @@ use anyhow::{Context, Result, bail, ensure};
 use folkring_host::bundle::ClusterConfig;
 use folkring_host::files::remove_file;
 use folkring_host::machine::Machine;
-use folkring_protocol::MachineId;
-use folkring_protocol::sequencer::LOST_LOG_CONDITION;
-use folkring_protocol::topology::{TopologyOptions, plan_cluster};
+use folkring_topology::{TopologyOptions, plan_cluster};
+use folkring_wire::MachineId;
+use folkring_wire::status::LOST_LOG_CONDITION;
 use rustix::process::{Signal, kill_process, kill_process_group, setsid};
 
 use super::ports::allocate_addresses;

@@ -6,9 +6,9 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use folkring_protocol::ClusterMap;
-use folkring_protocol::map::{MachineAddress, REPLICA_COUNT};
-use folkring_protocol::topology::{MAX_MACHINE_COUNT, TopologyError};
+use folkring_topology::{MAX_MACHINE_COUNT, TopologyError};
+use folkring_wire::ClusterMap;
+use folkring_wire::map::{MachineAddress, REPLICA_COUNT};
 use tokio::net::TcpSocket;
 
 /// Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped gateway.
@@ -60,7 +60,7 @@ fn bind_port(port: u16, may_be_reserved: bool) -> io::Result<TcpSocket> {
 #[cfg(test)]
 mod tests {
     use folkring_host::transport::bind_tcp;
-    use folkring_protocol::topology::{TopologyOptions, plan_cluster};
+    use folkring_topology::{TopologyOptions, plan_cluster};
 
     use super::*;
 

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use folkring_host::operator::{NodeReport, Operator};
 use folkring_host::stop_record::StopRecord;
-use folkring_protocol::sequencer::COMMIT_INDEX_GAUGE;
-use folkring_protocol::{ClusterMap, NodeId, Role};
+use folkring_wire::status::COMMIT_INDEX_GAUGE;
+use folkring_wire::{ClusterMap, NodeId, Role};
 
 use crate::directory::ClusterDirectory;
 

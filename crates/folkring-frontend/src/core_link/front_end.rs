@@ -6,9 +6,10 @@ use std::time::Instant;
 
 use folkring_api::classify_result;
 use folkring_book::WriteResult;
-use folkring_protocol::gateway::intake::MAX_SUBMISSIONS_PER_POLL;
-use folkring_protocol::gateway::{Gateway, GatewayOutput, STREAMED_TICKET_FLAG};
-use folkring_protocol::{Context, RoleMachine, Stage, StageTimes};
+use folkring_gateway::intake::MAX_SUBMISSIONS_PER_POLL;
+use folkring_gateway::{Gateway, GatewayOutput, STREAMED_TICKET_FLAG};
+use folkring_role::{Context, RoleMachine};
+use folkring_wire::{Stage, StageTimes};
 use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 

@@ -12,10 +12,9 @@ use std::time::Instant;
 
 use folkring_api::v1::Reason;
 use folkring_book::{UnixMillis, UnknownCause, WriteResult};
-use folkring_protocol::gateway::{
-    PageKey, PreparedBatch, PreparedWrite, ReadError, ReadRequest, ReadResponse, WriteClass,
-};
-use folkring_protocol::{ClusterMap, Settings, StageTimes};
+use folkring_gateway::{PageKey, PreparedBatch, ReadError, ReadRequest, ReadResponse, WriteClass};
+use folkring_wire::task::PreparedWrite;
+use folkring_wire::{ClusterMap, Settings, StageTimes};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::front_end::{FrontEnd, create_link};
@@ -186,9 +185,9 @@ impl From<ReadError> for ApiError {
 
 #[cfg(test)]
 mod tests {
-    use folkring_protocol::Role;
-    use folkring_protocol::gateway::Gateway;
-    use folkring_protocol::gateway::intake::MAX_SUBMISSIONS_PER_POLL;
+    use folkring_gateway::Gateway;
+    use folkring_gateway::intake::MAX_SUBMISSIONS_PER_POLL;
+    use folkring_wire::Role;
     use futures::FutureExt;
 
     use super::*;
@@ -196,10 +195,7 @@ mod tests {
     #[test]
     fn monitoring_overtakes_the_requests_that_wait_for_the_core() {
         let (mut front_end, handle, _log_events) = create_link(Arc::new(crate::metrics::Metrics::new()));
-        let map = folkring_protocol::topology::plan_cluster(vec![Default::default(); 3], &Default::default())
-            .unwrap();
-        let gateway = map.list_nodes(Role::Gateway).next().unwrap();
-        let context = &mut folkring_protocol::Context::new(gateway, 1, map.into(), Arc::default());
+        let context = &mut folkring_test_support::build_context(Role::Gateway, Settings::default());
         let core = &mut Gateway::new(context);
         let requests = std::iter::repeat_with(|| ReadRequest::Revision).take(2 * MAX_SUBMISSIONS_PER_POLL);
         let mut reads = Vec::from_iter(requests.map(|request| handle.try_read(request).boxed()));

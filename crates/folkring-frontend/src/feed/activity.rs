@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use folkring_api::v1::{self, Reason};
 use folkring_book::{Receipt, Revision, Subject};
-use folkring_protocol::batch::CommittedBatch;
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_gateway::{ReadRequest, ReadResponse};
+use folkring_wire::batch::CommittedBatch;
 use rustc_hash::FxHashMap;
 
 use super::frame::Frame;

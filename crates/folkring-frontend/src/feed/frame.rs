@@ -7,7 +7,7 @@ use bytes::Bytes;
 use folkring_api::columns::compact::{Encoder, MAX_ROW_COUNT};
 use folkring_api::{ChangeEvent, v1};
 use folkring_book::{OfferChange, Revision, UnixMillis};
-use folkring_protocol::batch::{CommittedBatch, Transaction};
+use folkring_wire::batch::{CommittedBatch, Transaction};
 use prost::Message;
 
 use crate::error::ApiError;

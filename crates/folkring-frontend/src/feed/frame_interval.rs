@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use folkring_protocol::background;
+use folkring_role::background;
 use tokio::time::Instant;
 
 /// Above the target of background work, which must slow down first.

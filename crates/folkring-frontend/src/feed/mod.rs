@@ -19,8 +19,8 @@ use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use folkring_book::Revision;
-use folkring_protocol::batch::CommittedBatch;
-use folkring_protocol::gateway::BatchSummary;
+use folkring_gateway::BatchSummary;
+use folkring_wire::batch::CommittedBatch;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 

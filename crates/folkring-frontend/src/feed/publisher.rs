@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use folkring_book::Revision;
-use folkring_protocol::batch::CommittedBatch;
-use folkring_protocol::gateway::BatchSummary;
+use folkring_gateway::BatchSummary;
+use folkring_wire::batch::CommittedBatch;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 

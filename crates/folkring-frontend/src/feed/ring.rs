@@ -96,7 +96,7 @@ impl Ring {
 #[cfg(test)]
 mod tests {
     use folkring_book::{OfferId, OfferStatus};
-    use folkring_protocol::batch::{Change, Detail, Transaction};
+    use folkring_wire::batch::{Change, Detail, Transaction};
 
     use super::super::frame::FrameBuilder;
     use super::*;

@@ -5,8 +5,8 @@
 
 use folkring_api::{Timestamp, v1};
 use folkring_book::{CompactString, MemberFill, MemberId, OfferId, Receipt, Revision, UnixMillis};
-use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
-use folkring_protocol::query::{FillSelection, ScanItems, ScanTable};
+use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_wire::query::{FillSelection, ScanItems, ScanTable};
 use futures::{StreamExt, TryStreamExt};
 use rustc_hash::FxHashMap;
 

@@ -5,9 +5,9 @@
 
 use folkring_api::v1;
 use folkring_book::{MemberFill, Revision, Slot};
-use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
-use folkring_protocol::map::TimeFloors;
-use folkring_protocol::query::{Scan, ScanCursor, ScanTable};
+use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_wire::map::TimeFloors;
+use folkring_wire::query::{Scan, ScanCursor, ScanTable};
 use rustc_hash::FxHashSet;
 
 use super::fills::list_loop_fills;

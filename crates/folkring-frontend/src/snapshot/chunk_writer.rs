@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use folkring_api::v1;
 use folkring_book::{OfferChange, Revision};
-use folkring_protocol::query::ColumnChunk;
+use folkring_wire::query::ColumnChunk;
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint};
 

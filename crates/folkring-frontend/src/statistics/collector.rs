@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use folkring_book::Subject;
-use folkring_protocol::{ClusterMap, NodeId, Role};
+use folkring_wire::{ClusterMap, NodeId, Role};
 
 use super::message::{FeedStates, Outbox, Statistics, StatisticsMessage};
 use super::totals::{Increase, Ledger, Totals};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use folkring_book::Subject;
-use folkring_protocol::{ClusterMap, NodeId};
+use folkring_wire::{ClusterMap, NodeId};
 use tokio::sync::oneshot;
 
 use super::collector::{Collector, Query, REPORT_TIMEOUT};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use folkring_book::Subject;
-use folkring_protocol::NodeId;
+use folkring_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::totals::{Increase, Ledger, Position, Totals};

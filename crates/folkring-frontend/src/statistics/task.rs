@@ -9,7 +9,7 @@ use folkring_api::v1::Reason;
 use folkring_book::Subject;
 use folkring_host::files::write_unsynced_file;
 use folkring_host::transport::frame::{FrameWriter, decode_frames};
-use folkring_protocol::NodeId;
+use folkring_wire::NodeId;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::exchange::Exchange;

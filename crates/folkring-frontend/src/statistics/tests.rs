@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use folkring_api::v1::Reason;
-use folkring_protocol::codec::encode_value;
-use folkring_protocol::topology::plan_cluster;
-use folkring_protocol::{ClusterMap, NodeId, Role};
+use folkring_topology::plan_cluster;
+use folkring_wire::codec::encode_value;
+use folkring_wire::{ClusterMap, NodeId, Role};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};

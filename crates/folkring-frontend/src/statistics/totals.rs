@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use folkring_book::{Subject, UnixMillis};
-use folkring_protocol::NodeId;
+use folkring_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::fleets::{LATENCY_BUCKET_COUNT, MAX_LISTED_FLEET_COUNT, REASON_CAPACITY, RECENT_LOOP_COUNT};

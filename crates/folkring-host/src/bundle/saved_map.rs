@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use folkring_protocol::ClusterMap;
+use folkring_wire::ClusterMap;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use folkring_protocol::sequencer::LOG_RECOVERY_TIMEOUT;
-use folkring_protocol::wire::recovery::{Acceptance, AcceptanceRequest};
-use folkring_protocol::{MachineId, Message, NodeId};
+use folkring_wire::admin::LOG_RECOVERY_TIMEOUT;
+use folkring_wire::recovery::{Acceptance, AcceptanceRequest};
+use folkring_wire::{MachineId, Message, NodeId};
 
 use super::{Envelope, LONG_REPLY_TIMEOUT, Operator, REPLY_TIMEOUT, find_leader};
 

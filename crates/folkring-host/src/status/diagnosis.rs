@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use folkring_protocol::status::{DISK_WARNING_S, MachineReport, NodeStatus};
-use folkring_protocol::{ClusterMap, MachineId, NodeId, Role};
+use folkring_wire::status::{DISK_WARNING_S, MachineReport, NodeStatus};
+use folkring_wire::{ClusterMap, MachineId, NodeId, Role};
 
 use super::MachineStatus;
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use folkring_protocol::map::NodeSpec;
-use folkring_protocol::{ClusterMap, MachineId, NodeId, Role, status as protocol};
+use folkring_wire::map::NodeSpec;
+use folkring_wire::{ClusterMap, MachineId, NodeId, Role, status as protocol};
 
 use super::diagnosis::{MachineReports, add_machine_names, list_differences, list_problems};
 use super::{ClusterState, ClusterStatus, MachineStatus, NO_REPORT_DETAIL, NodeStatus};

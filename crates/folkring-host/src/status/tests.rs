@@ -1,8 +1,8 @@
 use folkring_book::Revision;
-use folkring_protocol::map::MachineAddress;
-use folkring_protocol::status::{self as protocol, MachineReport, NodeHealth, RoleStatus};
-use folkring_protocol::topology::{TopologyOptions, plan_cluster};
-use folkring_protocol::{ClusterMap, MachineId, Role};
+use folkring_topology::{TopologyOptions, plan_cluster};
+use folkring_wire::map::MachineAddress;
+use folkring_wire::status::{MachineReport, NodeHealth, RoleStatus};
+use folkring_wire::{ClusterMap, MachineId, Role, status as protocol};
 
 use super::diagnosis::add_machine_names;
 use super::{ClusterState, ClusterStatus, Observation};

@@ -22,7 +22,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
-use folkring_protocol::{Channel, ClusterMap, MachineId, NodeId};
+use folkring_wire::{Channel, ClusterMap, MachineId, NodeId};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

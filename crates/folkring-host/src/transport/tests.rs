@@ -202,7 +202,7 @@ async fn refuses_a_certificate_of_another_authority_or_machine() {
 
 #[tokio::test]
 async fn closes_and_refuses_the_connections_of_a_removed_machine() {
-    let retired_machines = [(MachineId(0), folkring_protocol::map::Retirement::Remove)].into();
+    let retired_machines = [(MachineId(0), folkring_wire::map::Retirement::Remove)].into();
     let map = Arc::new(ClusterMap { version: 2, retired_machines, ..ClusterMap::default() });
     for dialer_index in 0..2 {
         let mut pair = start_tls_pair();

@@ -3,11 +3,9 @@
 use folkring_book::Revision;
 use folkring_checker::event::{Event, FeedEvent};
 use folkring_client_core::cursor::FeedCursor;
-use folkring_protocol::{
-    NodeId,
-    batch::CommittedBatch,
-    gateway::{ReadError, ReadRequest, ReadResponse},
-};
+use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_wire::NodeId;
+use folkring_wire::batch::CommittedBatch;
 use rand::RngExt;
 
 use super::{Clients, Purpose, Timer, select_gateway};

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use folkring_checker::event::Event;
 use folkring_client_core::retry::RetryPolicy;
-use folkring_protocol::{NodeId, Role, gateway::GatewayOutput};
+use folkring_gateway::GatewayOutput;
+use folkring_wire::{NodeId, Role};
 use rand::{RngExt, seq::IteratorRandom};
 
 pub use self::reads::CompletedRead;

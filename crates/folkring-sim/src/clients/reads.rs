@@ -1,11 +1,9 @@
 //! Reads. A scan continues page by page, each page on a random gateway.
 
 use folkring_checker::event::{self, Event};
-use folkring_protocol::{
-    NodeId,
-    gateway::{ReadError, ReadRequest, ReadResponse},
-    query::{Scan, ScanItems, ScanTable},
-};
+use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_wire::NodeId;
+use folkring_wire::query::{Scan, ScanItems, ScanTable};
 
 use super::{Clients, Purpose};
 use crate::{Cluster, Microseconds, cluster::Input, history::convert_offer, trace};

@@ -4,7 +4,8 @@ use folkring_book::{UnknownCause, WriteRequest, WriteResult};
 use folkring_client_core::retry::{AttemptFailure, RetryDecision};
 use folkring_client_core::selection::GatewaySelector;
 use folkring_client_core::writes::{Route, WriteScheduler};
-use folkring_protocol::{NodeId, Role, gateway::PreparedWrite};
+use folkring_wire::task::PreparedWrite;
+use folkring_wire::{NodeId, Role};
 use rand::RngExt;
 
 use super::{Clients, Purpose, Timer};

@@ -1,10 +1,8 @@
 //! Carries each message through the [`super::Network`] to its recipient, and lets the checks observe it.
 
-use folkring_protocol::{
-    MachineId, Message, NodeId, Role,
-    batch::Projection,
-    codec::{decode_value, encode_value},
-};
+use folkring_wire::batch::Projection;
+use folkring_wire::codec::{decode_value, encode_value};
+use folkring_wire::{MachineId, Message, NodeId, Role};
 use rand::RngExt;
 
 use super::{Cluster, Envelope, Event, Input, PROBE_NODE_ID, generate_long_delay};

@@ -2,8 +2,10 @@
 //! was acknowledged too early, unless that log is lost as well.
 
 use folkring_book::Revision;
-use folkring_protocol::machine_log::MachineLog;
-use folkring_protocol::{NodeId, Role, sequencer::Sequencer, stream::DurableReport};
+use folkring_machine_log::MachineLog;
+use folkring_sequencer::Sequencer;
+use folkring_wire::report::DurableReport;
+use folkring_wire::{NodeId, Role};
 
 use super::{Cluster, Host};
 

@@ -2,13 +2,12 @@
 
 use std::collections::VecDeque;
 
-use folkring_protocol::proxy::Proxy;
-use folkring_protocol::sequencer::Sequencer;
-use folkring_protocol::{
-    Action, DiskJob, DiskLane, Instant, NodeId,
-    gateway::{PageKey, ReadRequest},
-    query::ScanTable,
-};
+use folkring_gateway::{PageKey, ReadRequest};
+use folkring_proxy::Proxy;
+use folkring_role::{Action, DiskJob, DiskLane};
+use folkring_sequencer::Sequencer;
+use folkring_wire::query::ScanTable;
+use folkring_wire::{Instant, NodeId};
 use rand::RngExt;
 
 use super::{Cluster, Envelope, Event, Host, Input, Process, ScheduledEvent};

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use folkring_book::{Refusal, WriteResult};
-use folkring_protocol::gateway::intake::{Intake, MAX_SUBMISSIONS_PER_POLL, SubmissionPermit};
-use folkring_protocol::gateway::{GatewayOutput, PreparedWrite, WriteClass};
-use folkring_protocol::{Instant, NodeId};
+use folkring_gateway::intake::{Intake, MAX_SUBMISSIONS_PER_POLL, SubmissionPermit};
+use folkring_gateway::{GatewayOutput, WriteClass};
+use folkring_wire::task::PreparedWrite;
+use folkring_wire::{Instant, NodeId};
 
 use super::Cluster;
 use crate::Microseconds;

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use folkring_protocol::{ClusterMap, NodeId, Role, status::RoleStatus};
+use folkring_wire::status::RoleStatus;
+use folkring_wire::{ClusterMap, NodeId, Role};
 
 use super::Cluster;
 

@@ -15,14 +15,15 @@ use std::{
 };
 
 use folkring_book::{Revision, UnixMillis};
-use folkring_protocol::sequencer::DurableMark;
-use folkring_protocol::{
-    ClusterMap, DiskCompletion, DiskJob, DiskLane, MachineId, Message, Node, NodeId, Role,
-    gateway::{GatewayOutput, PreparedWrite, ReadRequest},
-    map::MachineAddress,
-    topology::plan_cluster,
-};
+use folkring_consensus::durable_mark::DurableMark;
+use folkring_gateway::{GatewayOutput, ReadRequest};
+use folkring_protocol::Node;
+use folkring_role::{DiskCompletion, DiskJob, DiskLane};
 use folkring_storage::{MemoryFileSystem, MemoryObjectStore};
+use folkring_topology::plan_cluster;
+use folkring_wire::map::MachineAddress;
+use folkring_wire::task::PreparedWrite;
+use folkring_wire::{ClusterMap, MachineId, Message, NodeId, Role};
 use rand::SeedableRng;
 
 pub use self::inspection::add_counters;
@@ -91,9 +92,9 @@ pub struct Host {
     /// The highest revision that any of its processes has reported as durable.
     reported_revision: Revision,
     /// The positions that its machine log has reported for it, which can be uncommitted.
-    logged_positions: Vec<folkring_protocol::batch::Position>,
+    logged_positions: Vec<folkring_wire::batch::Position>,
     /// The end of its own disk and the map version there, from its last report.
-    disk_end: Option<(folkring_protocol::batch::Position, u64)>,
+    disk_end: Option<(folkring_wire::batch::Position, u64)>,
     process: Option<Process>,
     /// In the supervisor's memory, so it does not survive a power loss.
     durable_mark: Option<DurableMark>,

@@ -6,7 +6,8 @@ use std::{
     sync::Arc,
 };
 
-use folkring_protocol::{Channel, MachineId, Message, NodeId, codec::encode_value};
+use folkring_wire::codec::encode_value;
+use folkring_wire::{Channel, MachineId, Message, NodeId};
 use rand::{RngExt, SeedableRng};
 
 use crate::{MILLISECOND, Microseconds, Random, SECOND};
@@ -90,7 +91,7 @@ type MessageFilter = Box<dyn FnMut(&Envelope) -> MessageFate>;
 pub struct Network {
     pub(crate) time_source: crate::time_source::TimeSource,
     /// By recipient, because a short report refers to the last full one on its own link.
-    pub(super) report_expanders: BTreeMap<NodeId, folkring_protocol::stream::ReportExpander>,
+    pub(super) report_expanders: BTreeMap<NodeId, folkring_stream::ReportExpander>,
     pub loss_probability: f64,
     pub duplication_probability: f64,
     /// The probability that a message is delayed by up to 4 s, so that later ones overtake it.

@@ -3,9 +3,10 @@
 //! A node with a [`CpuCost`] handles its messages one after another, each after the time that it costs. Nodes do not
 //! compete for a core, and polls and disk jobs are free.
 
-use folkring_protocol::{
-    Message, NodeId, certification::CandidateReader, codec::decode_values, task::Submission,
-};
+use folkring_wire::certification::CandidateReader;
+use folkring_wire::codec::decode_values;
+use folkring_wire::task::Submission;
+use folkring_wire::{Message, NodeId};
 
 use super::Cluster;
 use crate::{Microseconds, SECOND};

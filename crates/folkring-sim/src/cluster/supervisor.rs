@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use folkring_protocol::sequencer::Sequencer;
-use folkring_protocol::{ClusterMap, MachineId, Node, NodeConfig, NodeId};
+use folkring_protocol::Node;
+use folkring_role::NodeConfig;
+use folkring_sequencer::Sequencer;
 use folkring_storage::MemoryFileSystem;
+use folkring_wire::{ClusterMap, MachineId, NodeId};
 use rand::RngExt;
 
 use super::{Cluster, Event, Host, Process, add_counters};
@@ -188,8 +190,7 @@ impl Cluster {
         if let Some((mark, (sequencer, context))) = self.hosts[&node_id].durable_mark.zip(node.as_role()) {
             Sequencer::verify_durable_mark(sequencer, context, mark);
         }
-        if let Some((shard, _)) =
-            node.as_role::<folkring_protocol::shard::Shard>().filter(|_| self.config.has_archive)
+        if let Some((shard, _)) = node.as_role::<folkring_shard::Shard>().filter(|_| self.config.has_archive)
         {
             shard.set_archive(self.archive.clone());
         }

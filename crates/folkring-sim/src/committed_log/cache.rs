@@ -3,9 +3,9 @@
 //! The certifier corrects many wrong answers, so the clients' results alone would show few of them.
 
 use folkring_book::{Offer, OfferChange, OfferId};
-use folkring_protocol::batch::LogGeneration;
-use folkring_protocol::proxy::Cache;
-use folkring_protocol::validation::{Answer, Check};
+use folkring_proxy::Cache;
+use folkring_wire::batch::LogGeneration;
+use folkring_wire::validation::{Answer, Check};
 
 use super::CommittedLog;
 

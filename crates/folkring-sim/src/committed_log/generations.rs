@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use folkring_book::Revision;
-use folkring_protocol::batch::{CommittedBatch, Control, LogGeneration};
-use folkring_protocol::shard::log_recovery::RecoveryRequest;
-use folkring_protocol::{ClusterMap, ShardId};
+use folkring_wire::batch::{CommittedBatch, Control, LogGeneration};
+use folkring_wire::recovery::RecoveryRequest;
+use folkring_wire::{ClusterMap, ShardId};
 
 use super::{CommittedLog, LoggedTransaction};
 use crate::Microseconds;

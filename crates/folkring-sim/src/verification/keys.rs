@@ -6,7 +6,7 @@ use folkring_book::{
     Commit, CompactString, Effect, MemberId, Offer, OfferChange, OfferId, OfferStatus, Operation, Put,
     PutResult, Reopen, Revision, WriteResult,
 };
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_gateway::{ReadRequest, ReadResponse};
 
 use crate::clients::CompletedRead;
 use crate::committed_log::CommittedLog;

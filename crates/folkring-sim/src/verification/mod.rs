@@ -14,12 +14,10 @@ use folkring_checker::{
     check_events,
     event::{Event, Header},
 };
-use folkring_protocol::{
-    Message, NodeId,
-    batch::LogGeneration,
-    codec::encode_value,
-    query::{ShardQuery, ShardReply},
-};
+use folkring_wire::batch::LogGeneration;
+use folkring_wire::codec::encode_value;
+use folkring_wire::query::{ShardQuery, ShardReply};
+use folkring_wire::{Message, NodeId};
 
 use crate::{
     MILLISECOND, Microseconds, Simulation,

@@ -2,10 +2,8 @@
 
 use folkring_book::{Effect, MemberFill, MemberId, Offer, OfferStatus, RequestId, Revision, WriteResult};
 use folkring_compact::Encoder;
-use folkring_protocol::{
-    gateway::{ReadRequest, ReadResponse},
-    query::{Order, ScanItems, ScanTable},
-};
+use folkring_gateway::{ReadRequest, ReadResponse};
+use folkring_wire::query::{Order, ScanItems, ScanTable};
 
 use crate::{MILLISECOND, Microseconds, Simulation, clients::CompletedRead, committed_log::CommittedLog};
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use folkring_book::{Offer, Operation, Refusal, Revision, WriteResult};
-use folkring_protocol::Message;
-use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
-use folkring_protocol::query::{Scan, ScanTable, ShardReply};
+use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
+use folkring_wire::Message;
+use folkring_wire::query::{Scan, ScanTable, ShardReply};
 
 use crate::fixture::{Fixture, run_configured_scenario};
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use folkring_book::{Good, MemberId, OfferTerms, Operation, Proposal, Refusal, Want, WriteResult};
-use folkring_protocol::stream::PublisherMessage;
-use folkring_protocol::{Message, Role};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
+use folkring_wire::stream::PublisherMessage;
+use folkring_wire::{Message, Role};
 
 use crate::fixture::{Fixture, carries_log, expect_commit};
 

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use folkring_protocol::{Role, ShardId, map::RelayTier, topology::RoleCounts};
 use folkring_sim::{BudgetRun, CrashKind, MILLISECOND, SECOND, Simulation, SimulationConfig, TrafficReport};
+use folkring_topology::RoleCounts;
+use folkring_wire::map::RelayTier;
+use folkring_wire::{Role, ShardId};
 
 const MESSAGE_BUDGET: u64 = 4_000;
 const BYTE_BUDGET: u64 = 100_000_000;

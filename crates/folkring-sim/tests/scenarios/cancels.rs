@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use folkring_book::{MemberId, Offer, OfferStatus, Operation, RejectionReason, WriteRequest, WriteResult};
-use folkring_protocol::{Message, Role};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
+use folkring_wire::{Message, Role};
 
 use crate::fixture::{Fixture, carries_candidates, expect_commit, expect_rejection, run_configured_scenario};
 

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use folkring_book::Operation;
-use folkring_protocol::shard::ShardMessage;
-use folkring_protocol::{Message, NodeId};
+use folkring_shard::ShardMessage;
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND, SimulationConfig, Workload};
+use folkring_wire::{Message, NodeId};
 
 use crate::fixture::{Fixture, run_configured_scenario};
 use crate::large_replies::post_large_offers;

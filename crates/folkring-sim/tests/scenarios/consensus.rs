@@ -1,9 +1,9 @@
 //! Elections and linearizable reads under partitions, pauses and disk stalls.
 
 use folkring_book::OfferStatus;
-use folkring_protocol::Role;
-use folkring_protocol::{Message, gateway::ReadResponse};
+use folkring_gateway::ReadResponse;
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
+use folkring_wire::{Message, Role};
 
 use crate::fixture::{Fixture, expect_commit, run_scenario};
 

@@ -3,9 +3,10 @@
 mod read_errors;
 
 use folkring_book::{Operation, Revision};
-use folkring_protocol::{Message, NodeId, stream::FetchRequest};
 use folkring_sim::{CrashKind, Envelope, SECOND, Workload};
 use folkring_storage::FileSystem;
+use folkring_wire::stream::FetchRequest;
+use folkring_wire::{Message, NodeId};
 
 use crate::fixture::{Fixture, read_file, run_scenario};
 

@@ -1,9 +1,11 @@
 //! Nodes that return with an empty, old, corrupt or failing disk.
 
 use folkring_book::{Effect, Offer, Operation, Slot, WriteResult};
-use folkring_protocol::{Message, ShardId, admin::AdminCommand, gateway::ReadRequest};
+use folkring_gateway::ReadRequest;
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
 use folkring_storage::{FileSystem, MemoryDiskSnapshot};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::{Message, ShardId};
 
 use crate::fixture::{Fixture, expect_commit, run_configured_scenario, run_scenario};
 

@@ -3,11 +3,11 @@
 mod drains;
 
 use folkring_book::{MemberId, Operation, SLOT_COUNT};
-use folkring_protocol::map::RelayTier;
-use folkring_protocol::{
-    ClusterMap, MachineId, NodeId, Role, ShardId, admin::AdminCommand, gateway::ReadRequest,
-};
+use folkring_gateway::ReadRequest;
 use folkring_sim::{CrashKind, MILLISECOND, SECOND, SimulationConfig, Workload, create_machine_address};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::map::RelayTier;
+use folkring_wire::{ClusterMap, MachineId, NodeId, Role, ShardId};
 
 use crate::fixture::{Fixture, expect_commit};
 

@@ -2,14 +2,16 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
-use folkring_protocol::status::ClusterStatus;
-use folkring_protocol::{Message, NodeId, map::LogSource, stream::PublisherMessage};
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_sim::FailoverStage::{AllFeedsResumed, FirstAcknowledgement, LastSlowResult};
 use folkring_sim::{
     BudgetRun, CrashKind, FailoverOptions, FailureSignal, MILLISECOND, MessageFate, Microseconds, SECOND,
     measure_failover,
 };
+use folkring_wire::map::LogSource;
+use folkring_wire::status::ClusterStatus;
+use folkring_wire::stream::PublisherMessage;
+use folkring_wire::{Message, NodeId};
 
 use crate::fixture::{Fixture, run_scenario};
 use crate::slow_nodes::get_counter;
@@ -80,7 +82,7 @@ fn gateways_resend_nothing_during_an_election() {
 fn failed_follower_with_several_subscribers_does_not_depose_the_leader() {
     // For a higher load, a storage relay would be the follower's only subscriber.
     let mut config = BudgetRun::build_config(450);
-    config.topology.plan.load = folkring_protocol::map::Load::from_scale(3);
+    config.topology.plan.load = folkring_wire::map::Load::from_scale(3);
     let mut run = BudgetRun::from_simulation(folkring_sim::Simulation::new(config), 0.02);
     let (map, leader) = (run.simulation.cluster.map.clone(), run.simulation.cluster.find_leader().unwrap());
     let subscribers =

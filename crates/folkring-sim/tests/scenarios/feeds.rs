@@ -1,12 +1,10 @@
 //! The change feed and the log stream: gaps, expiry, forks and divergent replicas.
 
-use folkring_protocol::{
-    Message, NodeId,
-    batch::{CommittedBatch, TransactionWriter},
-    gateway::{ReadError, ReadRequest, ReadResponse},
-    stream::PublisherMessage,
-};
+use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig};
+use folkring_wire::batch::{CommittedBatch, TransactionWriter};
+use folkring_wire::stream::PublisherMessage;
+use folkring_wire::{Message, NodeId};
 
 use crate::fixture::{Fixture, carries_log, expect_commit, run_configured_scenario, run_scenario};
 

@@ -3,14 +3,12 @@
 use std::ops::{Deref, DerefMut};
 
 use folkring_book::{Commit, Effect, Offer, Operation, RejectionReason, Revision, WriteRequest, WriteResult};
-use folkring_protocol::{
-    MachineId, Message, NodeId, Role,
-    gateway::{ReadRequest, ReadResponse},
-};
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_sim::{
     CrashKind, Envelope, MessageFate, Microseconds, RequestIndex, Simulation, SimulationConfig, Workload,
 };
 use folkring_storage::FileSystem;
+use folkring_wire::{MachineId, Message, NodeId, Role};
 
 pub struct Fixture {
     simulation: Simulation,

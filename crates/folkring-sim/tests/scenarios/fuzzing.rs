@@ -3,9 +3,10 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
-use folkring_protocol::{Message, codec::encode_value};
 use folkring_sim::{MILLISECOND, MessageFate, SimulationConfig};
 use folkring_storage::FileSystem;
+use folkring_wire::Message;
+use folkring_wire::codec::encode_value;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 

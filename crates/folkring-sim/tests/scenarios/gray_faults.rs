@@ -1,8 +1,8 @@
 //! The faults and the event of `gray-faults.toml`: machines that are slow rather than dead, and a mass expiry.
 
 use folkring_book::OfferStatus;
-use folkring_protocol::Role;
 use folkring_sim::{MILLISECOND, SECOND};
+use folkring_wire::Role;
 
 use crate::fixture::{Fixture, run_scenario};
 

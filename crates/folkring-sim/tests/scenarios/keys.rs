@@ -4,8 +4,10 @@
 use folkring_book::{
     Effect, MemberId, Offer, OfferStatus, OfferTerms, Operation, Put, PutResult, Reopen, WriteRequest,
 };
-use folkring_protocol::{Message, Role, ShardId, admin::AdminCommand, gateway::ReadRequest};
+use folkring_gateway::ReadRequest;
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig, Workload};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::{Message, Role, ShardId};
 
 use crate::fixture::{Fixture, carries_log, expect_commit, run_configured_scenario, run_scenario};
 use crate::surviving_disks::{lose_log, recover_from_shards};

@@ -6,12 +6,10 @@ use folkring_book::{
     Effect, Good, MemberId, Offer, OfferTerms, Operation, Refusal, Want, WriteResult,
     limits::{MAX_QUANTITY, MAX_WANT_COUNT},
 };
-use folkring_protocol::{
-    Message, NodeId,
-    codec::encode_value,
-    gateway::{ReadRequest, ReadResponse},
-};
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig, Workload};
+use folkring_wire::codec::encode_value;
+use folkring_wire::{Message, NodeId};
 
 use crate::fixture::Fixture;
 

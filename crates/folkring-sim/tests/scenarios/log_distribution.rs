@@ -3,12 +3,12 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use folkring_protocol::admin::AdminCommand;
-use folkring_protocol::codec::encode_value;
-use folkring_protocol::gateway::ReadRequest;
-use folkring_protocol::stream::PublisherMessage;
-use folkring_protocol::{Message, Role, ShardId};
+use folkring_gateway::ReadRequest;
 use folkring_sim::{BudgetRun, CrashKind, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::codec::encode_value;
+use folkring_wire::stream::PublisherMessage;
+use folkring_wire::{Message, Role, ShardId};
 
 use crate::fixture::{Fixture, carries_log, run_configured_scenario};
 

@@ -8,11 +8,11 @@ use folkring_book::{
     Effect, MemberId, Offer, OfferStatus, OfferTerms, Operation, Refusal, RejectionReason, UnknownCause,
     WriteRequest, WriteResult,
 };
-use folkring_protocol::Message;
-use folkring_protocol::admin::AdminCommand;
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
-use folkring_protocol::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, Workload};
+use folkring_wire::Message;
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
 
 use crate::fixture::{Fixture, expect_commit, expect_rejection, run_configured_scenario, run_scenario};
 

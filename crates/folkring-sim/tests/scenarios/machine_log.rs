@@ -1,8 +1,8 @@
 //! Machine logs sync an entry while Raft commits it, and report for their replicas.
 
 use folkring_book::{Operation, WriteResult};
-use folkring_protocol::{Message, Role};
 use folkring_sim::{BudgetRun, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig, Workload};
+use folkring_wire::{Message, Role};
 
 use crate::fixture::{Fixture, expect_commit, run_configured_scenario, run_scenario};
 

@@ -1,12 +1,10 @@
 //! Gateways whose cluster map is outdated. The front end checks tokens against that map's revocations.
 
 use folkring_book::{Refusal, WriteRequest, WriteResult};
-use folkring_protocol::{
-    Message, NodeId, Role,
-    admin::AdminCommand,
-    gateway::{ReadError, ReadRequest},
-};
+use folkring_gateway::{ReadError, ReadRequest};
 use folkring_sim::{MessageFate, SECOND, SimulationConfig};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::{Message, NodeId, Role};
 
 use crate::fixture::{Fixture, carries_log, expect_commit, run_scenario};
 

@@ -8,8 +8,8 @@ mod load_run;
 mod saturation;
 mod takeovers;
 
-use folkring_protocol::{Message, Role};
 use folkring_sim::{CrashKind, MessageFate};
+use folkring_wire::{Message, Role};
 
 use self::load_run::{AGGRESSIVE_POLICY, LIMITING_COST_US, LoadRun, ORDINARY_RATE};
 

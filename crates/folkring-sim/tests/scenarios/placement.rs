@@ -1,13 +1,11 @@
 //! Slot moves and the replacement of nodes.
 
 use folkring_book::{RejectionReason, WriteResult};
-use folkring_protocol::{
-    Message, Role, ShardId,
-    admin::AdminCommand,
-    gateway::ReadRequest,
-    query::{Scan, ScanTable},
-};
+use folkring_gateway::ReadRequest;
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::query::{Scan, ScanTable};
+use folkring_wire::{Message, Role, ShardId};
 
 use crate::fixture::{Fixture, carries_candidates, expect_commit, expect_rejection, run_configured_scenario};
 

@@ -9,8 +9,8 @@ mod receipts;
 mod simulator;
 
 use folkring_book::{Operation, WriteResult};
-use folkring_protocol::{NodeId, Role};
 use folkring_sim::{CrashKind, MILLISECOND, Microseconds, SECOND, SimulationConfig, Workload};
+use folkring_wire::{NodeId, Role};
 
 use crate::fixture::{Fixture, run_configured_scenario, run_scenario};
 

@@ -1,8 +1,8 @@
 //! Restarts of sequencers that need no operator, and similar ones that must still wait.
 
-use folkring_protocol::NodeId;
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND};
 use folkring_storage::MemoryDiskSnapshot;
+use folkring_wire::NodeId;
 
 use crate::fixture::{Fixture, expect_commit, run_configured_scenario, run_scenario};
 

@@ -1,11 +1,9 @@
 //! Idempotent retries and ambiguous results.
 
 use folkring_book::{Edit, Operation, RejectionReason, StateEdit, WriteRequest, WriteResult};
-use folkring_protocol::{
-    Message, Role,
-    gateway::{ReadRequest, ReadResponse},
-};
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
+use folkring_wire::{Message, Role};
 
 use crate::fixture::{
     carries_candidates, carries_log, expect_commit, expect_rejection, run_configured_scenario, run_scenario,

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 
 use folkring_book::Revision;
-use folkring_protocol::Message;
-use folkring_protocol::admin::AdminCommand;
-use folkring_protocol::batch::Position;
-use folkring_protocol::gateway::{ReadError, ReadRequest, ReadResponse};
-use folkring_protocol::stream::FetchReply;
+use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_sim::{Envelope, MILLISECOND, MessageFate, Microseconds, SECOND, Simulation, SimulationConfig};
+use folkring_wire::Message;
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::batch::Position;
+use folkring_wire::stream::FetchReply;
 
 use crate::fixture::Fixture;
 

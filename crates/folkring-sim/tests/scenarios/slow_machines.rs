@@ -2,8 +2,8 @@
 //!
 //! Hops and syncs take as long as on one-core machines. All times are virtual.
 
-use folkring_protocol::{MachineId, NodeId, Role};
 use folkring_sim::{BudgetRun, Cluster, MILLISECOND, Microseconds, SECOND, Simulation, SimulationConfig};
+use folkring_wire::{MachineId, NodeId, Role};
 
 use crate::slow_nodes::{count_lagging_gateways, get_counter};
 

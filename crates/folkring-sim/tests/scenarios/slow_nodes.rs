@@ -1,10 +1,8 @@
 //! Nodes that are alive but slow, and single lost messages, in a cluster with production intervals.
 
-use folkring_protocol::{
-    Message, NodeId, Role,
-    map::{LogSource, RelayTier},
-};
 use folkring_sim::{BudgetRun, CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND};
+use folkring_wire::map::{LogSource, RelayTier};
+use folkring_wire::{Message, NodeId, Role};
 
 /// Too short for a node to count as dead.
 const MACHINE_DELAY: Microseconds = 120 * MILLISECOND;

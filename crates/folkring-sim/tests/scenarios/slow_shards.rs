@@ -1,7 +1,7 @@
 //! Shards whose history flushes limit their rate of writes.
 
-use folkring_protocol::Message;
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig};
+use folkring_wire::Message;
 
 use crate::fixture::Fixture;
 

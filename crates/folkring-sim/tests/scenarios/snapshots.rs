@@ -1,11 +1,9 @@
 //! Snapshot downloads whose pages gateways share.
 
-use folkring_protocol::{
-    Role,
-    gateway::ReadRequest,
-    query::{Scan, ScanTable},
-};
+use folkring_gateway::ReadRequest;
 use folkring_sim::{CrashKind, MILLISECOND};
+use folkring_wire::Role;
+use folkring_wire::query::{Scan, ScanTable};
 
 use crate::fixture::run_configured_scenario;
 

@@ -4,15 +4,13 @@
 use folkring_book::{
     Effect, Offer, OfferTerms, Operation, Proposal, RejectionReason, Revision, VersionCheck, WriteResult,
 };
-use folkring_protocol::{
-    Message, NodeId, Role, ShardId,
-    admin::AdminCommand,
-    gateway::{ReadRequest, ReadResponse},
-    map::TokenIdentity,
-    query::{Scan, ScanItems, ScanTable},
-};
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND, SimulationConfig, Workload};
 use folkring_storage::FileSystem;
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::map::TokenIdentity;
+use folkring_wire::query::{Scan, ScanItems, ScanTable};
+use folkring_wire::{Message, NodeId, Role, ShardId};
 
 use crate::fixture::{
     Fixture, carries_candidates, carries_log, expect_commit, expect_rejection, run_configured_scenario,

@@ -2,15 +2,13 @@
 //! the membership.
 
 use folkring_book::{Effect, Operation, Revision, VersionCheck, WriteResult};
-use folkring_protocol::{
-    Message, NodeId, Role, ShardId,
-    admin::AdminCommand,
-    batch::LogGeneration,
-    gateway::{ReadRequest, ReadResponse},
-    map::TokenIdentity,
-    stream::PublisherMessage,
-};
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::batch::LogGeneration;
+use folkring_wire::map::TokenIdentity;
+use folkring_wire::stream::PublisherMessage;
+use folkring_wire::{Message, NodeId, Role, ShardId};
 
 use crate::fixture::{
     Fixture, carries_candidates, carries_log, expect_commit, run_configured_scenario, run_scenario,

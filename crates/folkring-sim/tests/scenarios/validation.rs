@@ -3,8 +3,8 @@
 mod cache;
 
 use folkring_book::{Effect, MemberId, OfferStatus, OfferTerms, Operation, RejectionReason};
-use folkring_protocol::{Message, Role};
 use folkring_sim::{Envelope, MILLISECOND, MessageFate, SECOND, Workload};
+use folkring_wire::{Message, Role};
 
 use crate::fixture::{
     Fixture, carries_candidates, carries_log, expect_commit, expect_rejection, run_scenario,

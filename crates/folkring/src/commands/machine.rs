@@ -9,7 +9,7 @@ use folkring_deployment::local::start_session;
 use folkring_host::bundle::{Bundle, SavedMap};
 use folkring_host::machine::Machine;
 use folkring_node::supervisor::run_supervisor;
-use folkring_protocol::MachineId;
+use folkring_wire::MachineId;
 use serde_json::json;
 
 use crate::globals::Globals;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use folkring_backup::HistoryArchive;
-use folkring_protocol::NodeId;
+use folkring_wire::NodeId;
 
 use super::machine::MachineOptions;
 use crate::globals::Globals;

@@ -11,8 +11,8 @@ use folkring_book::{Revision, UnixMillis};
 use folkring_deployment::local::{DEFAULT_MACHINE_COUNT, allocate_addresses};
 use folkring_deployment::{StagedRestore, check_addresses};
 use folkring_host::bundle::ClusterConfig;
-use folkring_protocol::ClusterMap;
-use folkring_protocol::topology::{TopologyOptions, plan_cluster};
+use folkring_topology::{TopologyOptions, plan_cluster};
+use folkring_wire::ClusterMap;
 use serde_json::json;
 
 use super::cluster::{ArchiveOption, HostOptions, PlanOptions};

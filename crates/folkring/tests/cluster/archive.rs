@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 
 use folkring_deployment::local::LocalCluster;
 use folkring_host::status::ClusterStatus;
-use folkring_protocol::MachineId;
+use folkring_wire::MachineId;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 

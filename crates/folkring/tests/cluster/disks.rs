@@ -6,7 +6,7 @@ use std::path::Path;
 
 use folkring_deployment::local::{Fault, LocalCluster};
 use folkring_host::status::ClusterStatus;
-use folkring_protocol::MachineId;
+use folkring_wire::MachineId;
 
 use crate::api::wait_until;
 use crate::support::*;

@@ -2,7 +2,7 @@
 
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::local::Fault;
-use folkring_protocol::{MachineId, Role, ShardId};
+use folkring_wire::{MachineId, Role, ShardId};
 use serde_json::json;
 
 use crate::api::{Api, wait_until};

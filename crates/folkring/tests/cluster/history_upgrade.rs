@@ -4,8 +4,9 @@ use std::process::Command;
 use std::sync::Arc;
 
 use folkring_deployment::directory::ClusterDirectory;
-use folkring_protocol::shard::Shard;
-use folkring_protocol::{Node, NodeConfig};
+use folkring_protocol::Node;
+use folkring_role::NodeConfig;
+use folkring_shard::Shard;
 use folkring_storage::{FileSystem, MemoryFileSystem};
 
 use crate::support::list_files;

@@ -2,8 +2,8 @@
 
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::local::{LocalCluster, LocalClusterOptions};
-use folkring_protocol::MachineId;
-use folkring_protocol::map::Load;
+use folkring_wire::MachineId;
+use folkring_wire::map::Load;
 use serde_json::Value;
 
 use crate::api::{Api, wait_until};

@@ -8,9 +8,9 @@ use folkring_book::Revision;
 use folkring_client::{Client, ClientOptions, v1};
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::local::LocalCluster;
-use folkring_protocol::batch::CommittedBatch;
-use folkring_protocol::codec::{decode_value, encode_value};
-use folkring_protocol::shard::backup::{BACKUP_FORMAT_VERSION, BackupRequest};
+use folkring_wire::backup::{BACKUP_FORMAT_VERSION, BackupRequest};
+use folkring_wire::batch::CommittedBatch;
+use folkring_wire::codec::{decode_value, encode_value};
 use serde_json::{Value, json};
 
 use crate::api::{Api, parse_u64, wait_until};

@@ -13,7 +13,7 @@ use folkring_deployment::local::{Fault, LocalCluster};
 use folkring_host::bundle::SavedMap;
 use folkring_host::files::read_json;
 use folkring_host::transport::frame::decode_frames;
-use folkring_protocol::{ClusterMap, MachineId};
+use folkring_wire::{ClusterMap, MachineId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tempfile::TempDir;

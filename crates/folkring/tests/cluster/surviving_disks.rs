@@ -6,7 +6,7 @@ use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::fetch_cluster_status;
 use folkring_deployment::local::Fault;
 use folkring_host::status::NodeStatus;
-use folkring_protocol::{MachineId, Role};
+use folkring_wire::{MachineId, Role};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 

@@ -1,8 +1,8 @@
 //! Reads that fail with `EIO`, permanently on one machine or transiently on all.
 
-use folkring_protocol::{MachineId, NodeId, Role};
 use folkring_sim::{CrashKind, SECOND};
 use folkring_storage::FileSystem;
+use folkring_wire::{MachineId, NodeId, Role};
 
 use crate::fixture::{Fixture, run_configured_scenario, run_scenario};
 

@@ -4,11 +4,11 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use folkring_protocol::admin::AdminCommand;
-use folkring_protocol::gateway::ReadError;
-use folkring_protocol::shard::ShardMessage;
-use folkring_protocol::{Message, NodeId};
+use folkring_gateway::ReadError;
+use folkring_shard::ShardMessage;
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::{Message, NodeId};
 
 use super::run_command;
 use crate::fixture::Fixture;

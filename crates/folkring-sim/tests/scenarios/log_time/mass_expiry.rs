@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use folkring_book::OfferStatus;
-use folkring_protocol::{Message, NodeId};
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND, SimulationConfig};
+use folkring_wire::{Message, NodeId};
 
 use super::{get_offer_status, post_expiring_offer};
 use crate::fixture::Fixture;

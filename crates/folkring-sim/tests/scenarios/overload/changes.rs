@@ -1,8 +1,10 @@
 //! Changes of the leader and of the slots' owners under a load whose clients retry.
 
 use folkring_book::{SLOT_COUNT, Slot};
-use folkring_protocol::{Role, ShardId, admin::AdminCommand, gateway::ReadRequest};
+use folkring_gateway::ReadRequest;
 use folkring_sim::{CpuCost, MILLISECOND, SimulationConfig};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::{Role, ShardId};
 
 use super::load_run::LoadRun;
 use crate::fixture::Fixture;

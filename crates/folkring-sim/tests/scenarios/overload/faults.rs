@@ -2,9 +2,9 @@
 //!
 //! A repeated write costs a shard far more than a new one, so these tests also bound the repetitions.
 
-use folkring_protocol::admin::AdminCommand;
-use folkring_protocol::{MachineId, Message, NodeId, Role};
 use folkring_sim::{Cluster, CrashKind, MessageFate, SECOND};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::{MachineId, Message, NodeId, Role};
 
 use super::load_run::{
     AGGRESSIVE_POLICY, LIMITING_COST_US, LoadRun, ORDINARY_RATE, RetryPolicy, WORKLOAD_POLICY,

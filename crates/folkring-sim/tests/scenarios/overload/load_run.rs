@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use folkring_book::{Effect, MemberId, Operation, Proposal, VersionCheck, WriteRequest, WriteResult};
-use folkring_protocol::{Role, map::Load};
 use folkring_sim::{BudgetRun, CpuCost, MILLISECOND, RequestIndex, SimulationConfig, Workload};
+use folkring_wire::Role;
+use folkring_wire::map::Load;
 
 use crate::fixture::Fixture;
 

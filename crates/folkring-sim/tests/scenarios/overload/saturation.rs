@@ -1,7 +1,7 @@
 //! Gateways whose ordinary load is close to their capacity.
 
-use folkring_protocol::Role;
 use folkring_sim::SimulationConfig;
+use folkring_wire::Role;
 
 use super::load_run::{LIMITING_COST_US, LoadRun};
 use crate::fixture::Fixture;

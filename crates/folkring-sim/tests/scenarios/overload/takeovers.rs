@@ -2,8 +2,8 @@
 //!
 //! Run with `--nocapture` for the simulated figures in `journal/cheap-takeover.md`.
 
-use folkring_protocol::{MachineId, Role};
 use folkring_sim::{BudgetRun, Cluster, CrashKind, MILLISECOND, SECOND, SimulationConfig};
+use folkring_wire::{MachineId, Role};
 
 use super::faults::{cut_off_machine, cut_power};
 use super::load_run::{LoadRun, ORDINARY_RATE};

@@ -2,8 +2,8 @@
 //!
 //! The simulator also checks at each restart that the sequencer does not count its log as lost.
 
-use folkring_protocol::{NodeId, Role};
 use folkring_sim::{CrashKind, MILLISECOND, Microseconds, SECOND, Simulation, SimulationConfig};
+use folkring_wire::{NodeId, Role};
 
 fn create_simulation(seed: u64, voter_count: usize, voter_index: usize) -> (Simulation, NodeId) {
     let simulation = Simulation::new(SimulationConfig::new(seed, voter_count, 1));

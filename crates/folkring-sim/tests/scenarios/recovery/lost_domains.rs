@@ -1,9 +1,9 @@
 //! After the loss of a failure domain with two of five sequencers, the others survive one more restart or failure.
 
 use folkring_book::{Effect, MemberId, Offer, OfferTerms, Operation};
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
-use folkring_protocol::{NodeId, Role};
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_sim::{CrashKind, MILLISECOND, SECOND, Workload};
+use folkring_wire::{NodeId, Role};
 
 use crate::fixture::{Fixture, expect_commit, run_configured_scenario, run_scenario};
 

@@ -12,19 +12,17 @@ use folkring_book::{
     Effect, Good, MemberId, OfferTerms, Operation, Revision, Want,
     limits::{MAX_QUANTITY, MAX_WANT_COUNT},
 };
-use folkring_protocol::{
-    ClusterMap, Message, NodeId, Role,
-    admin::AdminCommand,
-    batch::Control,
-    codec::encode_value,
-    gateway::ReadRequest,
-    hints::HintMessage,
-    stream::{FetchReply, FetchRequest, PublisherMessage},
-};
+use folkring_gateway::ReadRequest;
 use folkring_sim::{
     Cluster, CrashKind, Envelope, MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload,
     create_machine_address,
 };
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::batch::Control;
+use folkring_wire::codec::encode_value;
+use folkring_wire::hints::HintMessage;
+use folkring_wire::stream::{FetchReply, FetchRequest, PublisherMessage};
+use folkring_wire::{ClusterMap, Message, NodeId, Role};
 
 use crate::fixture::{
     Fixture, carries_candidates, carries_log, expect_commit, run_configured_scenario, run_scenario,

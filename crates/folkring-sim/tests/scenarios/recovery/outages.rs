@@ -1,10 +1,12 @@
 //! Writes continue without an operator after faults that leave a majority of the sequencers and of each shard.
 
 use folkring_book::{MemberId, Operation, WriteResult};
-use folkring_protocol::{
-    Message, Role, admin::AdminCommand, gateway::ReadRequest, hints::HintMessage, map::RelayTier,
-};
+use folkring_gateway::ReadRequest;
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::hints::HintMessage;
+use folkring_wire::map::RelayTier;
+use folkring_wire::{Message, Role};
 
 use crate::fixture::{Fixture, carries_log};
 

@@ -1,8 +1,10 @@
 //! A replica that copies a peer takes over only what is true of the whole shard.
 
 use folkring_book::Operation;
-use folkring_protocol::{Message, ShardId, admin::AdminCommand, gateway::ReadRequest};
+use folkring_gateway::ReadRequest;
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::{Message, ShardId};
 
 use crate::fixture::run_configured_scenario;
 
@@ -22,7 +24,7 @@ fn rebuild_from_the_destination_of_an_unfinished_move_copies_the_whole_history()
         // The destinations copy the slot's runs, but not its offers.
         fixture.intercept_messages(MessageFate::Drop, move |envelope| {
             sources.contains(&envelope.to)
-                && matches!(&envelope.message, Message::Shard(bytes) if format!("{:?}", folkring_protocol::shard::ShardMessage::decode(bytes)).contains("ReadPage"))
+                && matches!(&envelope.message, Message::Shard(bytes) if format!("{:?}", folkring_shard::ShardMessage::decode(bytes)).contains("ReadPage"))
         });
         let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 3);
         let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };

@@ -1,7 +1,7 @@
 //! A page of receipts shows every acknowledged loop, like any other read, while a shard has no majority.
 
 use folkring_book::Revision;
-use folkring_protocol::gateway::{ReadRequest, ReadResponse};
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_sim::{CrashKind, SECOND};
 
 use crate::fixture::{Fixture, expect_commit, run_scenario};

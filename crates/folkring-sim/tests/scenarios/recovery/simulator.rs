@@ -1,8 +1,9 @@
 //! The simulator's own network and reference log, whose mistakes would be blamed on the servers.
 
 use folkring_book::{MemberId, Operation};
-use folkring_protocol::{Role, map::RelayTier};
 use folkring_sim::{CrashKind, MILLISECOND, SECOND, SimulationConfig, Workload};
+use folkring_wire::Role;
+use folkring_wire::map::RelayTier;
 
 use crate::fixture::{Fixture, run_scenario};
 

@@ -1,8 +1,8 @@
 //! Validation from the proxies' caches. The simulator also compares their answers with the log after every poll.
 
 use folkring_book::{Edit, MemberId, Operation, Proposal, RejectionReason, WriteRequest};
-use folkring_protocol::{Message, Role};
 use folkring_sim::{Envelope, MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
+use folkring_wire::{Message, Role};
 
 use crate::fixture::{
     Fixture, carries_log, expect_commit, expect_rejection, run_configured_scenario, run_scenario,

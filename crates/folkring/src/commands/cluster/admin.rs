@@ -7,8 +7,8 @@ use folkring_book::{SLOT_COUNT, Slot};
 use folkring_client::v1;
 use folkring_deployment::check_addresses;
 use folkring_deployment::local::{LocalCluster, LocalClusterOptions, allocate_addresses};
-use folkring_protocol::admin::AdminCommand;
-use folkring_protocol::{MachineId, ShardId};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::{MachineId, ShardId};
 use serde_json::json;
 
 use super::init::HostOptions;

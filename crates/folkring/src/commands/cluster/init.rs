@@ -7,8 +7,8 @@ use anyhow::Result;
 use folkring_deployment::{DEFAULT_BASE_PORT, check_addresses, parse_host_list};
 use folkring_host::bundle::ClusterConfig;
 use folkring_host::files::read_text;
-use folkring_protocol::map::{Load, MachineAddress, Plan};
-use folkring_protocol::topology::{TopologyOptions, estimate_capacity, plan_cluster};
+use folkring_topology::{TopologyOptions, estimate_capacity, plan_cluster};
+use folkring_wire::map::{Load, MachineAddress, Plan};
 use serde_json::json;
 
 use super::ArchiveOption;

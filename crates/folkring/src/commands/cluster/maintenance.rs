@@ -6,7 +6,7 @@ use anyhow::Result;
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::setting_limits::check_settings;
 use folkring_deployment::{RotationStep, restart_machines, rotate_keys};
-use folkring_protocol::MachineId;
+use folkring_wire::MachineId;
 use serde_json::json;
 
 use super::{ArchiveOption, surviving_disks};

@@ -5,8 +5,8 @@ use std::io::Write;
 use anyhow::Result;
 use folkring_csv::format_time;
 use folkring_deployment::directory::ClusterDirectory;
-use folkring_protocol::MachineId;
-use folkring_protocol::wire::recovery::{Acceptance, LogEnd};
+use folkring_wire::MachineId;
+use folkring_wire::recovery::{Acceptance, LogEnd};
 use serde_json::json;
 
 use crate::globals::Globals;

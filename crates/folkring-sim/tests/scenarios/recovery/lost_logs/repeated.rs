@@ -1,12 +1,10 @@
 //! The logs are lost again before every shard has followed the previous recovery.
 
 use folkring_book::Operation;
-use folkring_protocol::{
-    Message,
-    stream::{FetchReply, PublisherMessage},
-};
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
 use folkring_storage::FileSystem;
+use folkring_wire::Message;
+use folkring_wire::stream::{FetchReply, PublisherMessage};
 
 use super::{block_log, list_replicas, lose_all_logs, recover_from_shards};
 use crate::fixture::{Fixture, carries_log, expect_commit, run_configured_scenario, run_scenario};

@@ -3,9 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use folkring_protocol::wire::recovery::{AcceptanceRequest, RecoveryRequest};
-use folkring_protocol::{MachineId, Message, Role, ShardId, admin::AdminCommand, gateway::ReadRequest};
+use folkring_gateway::ReadRequest;
 use folkring_sim::{CrashKind, Envelope, MessageFate, SECOND, SimulationConfig};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::recovery::{AcceptanceRequest, RecoveryRequest};
+use folkring_wire::{MachineId, Message, Role, ShardId};
 
 use super::{list_replicas, recover_from_shards};
 use crate::fixture::{Fixture, expect_commit, run_scenario};
@@ -189,7 +191,7 @@ fn lost_machine_returns_without_the_nodes_that_had_its_data() {
     fixture.cluster.clear_faults();
     fixture.wait_until_healthy();
     let map = fixture.cluster.map.clone();
-    let list_placements = |map: &folkring_protocol::ClusterMap| {
+    let list_placements = |map: &folkring_wire::ClusterMap| {
         BTreeSet::from_iter(map.nodes.values().map(|spec| (spec.machine_id, spec.role)))
     };
     assert_eq!(list_placements(&map), list_placements(&old_map));

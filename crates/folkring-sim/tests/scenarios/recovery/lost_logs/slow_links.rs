@@ -3,8 +3,10 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use folkring_protocol::{Channel, Message, codec::encode_value, stream::PublisherMessage};
 use folkring_sim::{MessageFate, SECOND};
+use folkring_wire::codec::encode_value;
+use folkring_wire::stream::PublisherMessage;
+use folkring_wire::{Channel, Message};
 
 use super::{commit_large_posts, create_fixture, list_replicas, lose_all_logs};
 use crate::fixture::{Fixture, carries_log};

@@ -3,14 +3,12 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use folkring_protocol::{
-    ClusterMap, Message, NodeId,
-    admin::AdminCommand,
-    codec::encode_value,
-    gateway::{ReadRequest, ReadResponse},
-    hints::HintMessage,
-};
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_sim::{CrashKind, Envelope, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig};
+use folkring_wire::admin::AdminCommand;
+use folkring_wire::codec::encode_value;
+use folkring_wire::hints::HintMessage;
+use folkring_wire::{ClusterMap, Message, NodeId};
 
 use super::{block_log, commit_large_posts, create_fixture, lose_all_logs, recover_from_shards};
 use crate::fixture::{Fixture, carries_log};
