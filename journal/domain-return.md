@@ -22,7 +22,7 @@ follower paced at 11 MB/s as designed. The followers sent up to 100 MB/s, nearly
   shadowed forever. An alternate from which the subscriber is itself still catching up is dropped at once. Otherwise the returned gateways would stay on the sequencers, ahead of their own relay.
 - A subscription that lags by more than `stream_window_bytes` starts without credit.
 
-Each row is one return, on the same machines. The two changes ran only together. The quiet p99 was 52 to 70 ms, except in the first row with the smaller budget, which had 104.
+Each row is one return, on the same machines. The two changes ran only together. The quiet p99 was 49 to 74 ms, except in the first run with the smaller budget, which had 104.
 
 | Servers | Gap (ms) | Worst second's stall-free p99 | Refusals |
 |---|---|---|---|
@@ -35,5 +35,6 @@ The busiest follower then sent 32 MB/s instead of 100. The 194 came 6 s after th
 
 ## What remains
 
+- **Returns can still cause refusals.** Of [eleven later ones](failover-on-real-machines.md#faults-at-15-times-the-load) on noisier machines, two had none, and the worst had 19,608 after a needless takeover.
 - A relay that is catching up still makes its children count as current, so feed clients return to gateways that are seconds behind. That causes about 60 reads of the sequencers' logs, and late frames until those clients move again.
 - While the returned follower is behind, its zone's machine logs and relay can subscribe to the leader, which then sends 30 to 35 MB/s instead of 9.

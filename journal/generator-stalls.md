@@ -56,6 +56,8 @@ The stall-free p99 send delay shows their sum, which was 1.7 ms against 7.5 for 
 They needed no change beyond this measure, and `multi_host.py` now lets only the first generator wait for the cluster's health. At scale 1, each of 80 generators had 2,600 packets/s and was 43% busy.
 The median one lost 4% of its time and stalled for 0.4% of it, but the worst lost 64% and stalled for 34%. That single machine and two others set the p99 of all requests.
 
+From scale 2 on, the slowest few of them saturate, and their backlog then [sets the feed lag](failover-on-real-machines.md#more-load). Generators with four cores are better there.
+
 **Tried:** `--send-interval-us 1500` instead of 500 lowered the median generator's load from 43 to 39%, and raised the stall-free p99 send delay from 1.7 to 2.5 ms. The default stays.
 
 ## Gaps
