@@ -151,6 +151,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [crate-split](crate-split.md) | Give each role a crate that imports no other role, at a cost of 2% of the CPU time without link-time optimization. |
 | [structure-review](structure-review.md) | The duplicated logic was too short for a duplicate search, and only reading found it. |
 | [manual-review](manual-review.md) | Define each term at its first use, and give each mechanism's reason before its rules. |
+| [check-of-keys-and-import](check-of-keys-and-import.md) | A model's check of keys, the import and the compact feed on real processes, with six finds. |
+| [check-of-takeover-and-recovery](check-of-takeover-and-recovery.md) | A model's check of takeovers, lost machines and jumps of the clocks on real processes, and of the changed fault tests. |
 
 ## Bugs
 

@@ -40,6 +40,15 @@ These are alternating runs of `benchmarks/single_machine.py scale-1` with `--rel
 
 The latency is equal. The CPU time is 2% higher, nearly all of it in the gateways. About 380 items and fields became public, so the compiler no longer reports them when they fall out of use.
 
+A second series compared the release with `b9b7b78`, which also has keyed offers, the compact feed and the cheap takeover. All runs passed without a violation.
+
+| Commit | Cleared p50, ms | Cleared p99, ms | CPU s per million requests |
+|---|---|---|---|
+| `af3ef0f` | 3.13, 2.88, 2.99 | 6.01, 5.09, 5.57 | 112, 110, 111 |
+| `b9b7b78` | 3.15, 2.94, 5.15 (the host withheld 1.3 cores) | 5.57, 5.38, 12.5 | 115, 114, 108 |
+
+In the quiet runs the CPU time is 3% higher, so all later changes together added about 1% to the split's 2%.
+
 ## Code for old programs
 
 The second write of the map for the client commands of 0.1.0, the wrapping of records for its `backup`, and a client's timeout for the stalled pages of 0.2.0 are deleted. Three

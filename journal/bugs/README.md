@@ -15,6 +15,7 @@ The [journal](../README.md) has the design decisions.
 | [stacked-backup-mounts](stacked-backup-mounts.md) | A follower ignored an archive that was mounted over a mount point |
 | [stale-book](stale-book.md) | A stale book answered without notice |
 | [vanished-clients](vanished-clients.md) | Event streams of a vanished host stayed open for 942 s |
+| [until-idle-under-steady-writes](until-idle-under-steady-writes.md) | A search with `until_idle` never ended under steady writes |
 
 ## Release 0.2.0
 
