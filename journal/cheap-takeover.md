@@ -115,11 +115,16 @@ The leader changed exactly once per fault of its own.
 and **189** ms. So the target is missed narrowly there. About 50 ms are the timeout, and the rest is about ten hops and three syncs between machines that stall. A failed proxy cost a p99 of 130 to 150 ms. There was one
 needless takeover in 178 s, with a gap of 77 ms, and none in a quiet minute.
 
-That run also showed that a follower which catches up suspected a live leader every 30 to 60 ms, because its paced appends carried the time at which they were queued. They now carry their send time.
+A second set of the leader's faults had gaps of 100, 88 and 77 ms, at a p99 of 151, 147 and 132 ms. An overload of 20 s caused no takeover.
+
+The first run also showed that a follower which catches up suspected a live leader every 30 to 60 ms, because its paced appends carried the time at which they were queued. They now carry their send time.
 That last fix ran only in the simulator.
 
 ## What remains
 
+- **A failure domain that holds the leader,** on one-core servers that lost a domain every 11 s. The gaps were 81, 101, 114 and 1,479 ms, with 12,869, 13,874, 90 and 100,786 refusals. The last came 0.15 s
+  after a new voter was promoted, so the quorum probably needed a voter that lagged. We have not found the cause of the other refusals, and the simulator shows none.
+- **The return of a domain** can still cause refusals there. One cost 19,608, after a needless takeover 0.2 s into it.
 - **Distant zones.** With 22 ms between zones nothing is suspected, but a failure costs 173 to 194 ms: the timeout, and five round trips from the suspicion to a result. The pre-vote
   repeats what the quorum of suspicions has shown, and could be dropped for one of them.
 - **A split vote, and a second failure during the election,** still wait for the long timeout. So does the first write after half a second without one.
