@@ -4,6 +4,7 @@ mod concurrency;
 mod releases;
 mod spreadsheets;
 mod sync;
+mod unrecognized_rows;
 
 use folkring_book::MemberId;
 use folkring_deployment::local::LocalCluster;
