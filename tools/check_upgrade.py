@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 from pathlib import Path
 
-from tools.generate_fixture import Recorder
+from tools.generate_fixture import ARCHIVE_SETTINGS, SETTINGS, Recorder, record_until_archived
 from tools.local_cluster import ENVIRONMENT, TIMEOUT_S, LocalCluster, create_cluster_directory, wait_until
 
 RELEASE_0_1_0_BACKUP_VERSION = 2
@@ -89,11 +89,13 @@ def read_backup_version(location: Path) -> int:
     return int(json.loads((location / "archive.json").read_text())["format_version"])
 
 
-def check_restore(binary: Path, client_binary: Path, location: Path, expected: list[str]) -> str:
+def check_restore(
+    binary: Path, client_binary: Path, location: Path, expected: list[str], *options: object
+) -> str:
     """Returns the state hash."""
     with create_cluster_directory(binary) as restored:
-        state_hash = restored.run_command("restore", location)["state_hash"]
-        restored.run_command("cluster", "start", "--archive", restored.directory / "history")
+        state_hash = restored.run_command("restore", location, *options)["state_hash"]
+        restored.run_command("cluster", "start", *(options or ("--archive", restored.directory / "history")))
         assert export_state(LocalCluster(client_binary, restored.directory)) == expected
     return str(state_hash)
 
@@ -106,6 +108,43 @@ def check_backups(old: LocalCluster, new: LocalCluster, location: Path) -> None:
     with create_cluster_directory(old.binary) as restored:
         expect_failure(restored, f"format_version {read_backup_version(location)}", "restore", location)
         assert not (restored.directory / "bundle/cluster.json").exists()
+
+
+def check_history_archive(old: LocalCluster, new: LocalCluster) -> None:
+    """Upgrades a cluster whose early history is only in its history archive, and continues its backup.
+
+    The new release restores the backup as the old one left it, after `backup --follow`, and after `backup`.
+    """
+    location, archive_option = old.directory / "backup", f"--archive={old.directory / 'history'}"
+    settings = [f"--set={setting}" for setting in SETTINGS + ARCHIVE_SETTINGS]
+    old.run_command("cluster", "start", "--shards=2", archive_option, *settings)
+    recorder = Recorder(old.connect_api())
+    record_until_archived(old, recorder)
+    expected = export_state(old)
+    state_hash = old.run_command("backup", location)["state_hash"]
+    new.run_command("cluster", "restart")
+    assert export_state(old) == expected
+    assert check_restore(new.binary, old.binary, location, expected, archive_option) == state_hash
+
+    command = new.build_command("backup", location, "--follow", "--interval-ms=100")
+    with subprocess.Popen(command, env=ENVIRONMENT, stderr=subprocess.DEVNULL) as follower:
+        try:
+            new.run_command("token", "revoke", "--subject=fleet")
+            catalog_directory = old.directory / "history/history-1/catalogs"
+            min_catalog_count = len(list(catalog_directory.iterdir())) + 6
+            while len(list(catalog_directory.iterdir())) < min_catalog_count:
+                recorder.record_loop()
+                time.sleep(0.1)
+            revision = int(recorder.api.send_request("/v1/offers")["revision"])
+            wait_until(lambda: follower.poll() is not None or any(location.glob(f"*/*{revision:020}*")))
+            assert follower.poll() is None, "`backup --follow` has exited"
+        finally:
+            follower.kill()
+    check_restore(new.binary, old.binary, location, export_state(old), archive_option)
+
+    recorder.record_loop()
+    state_hash = new.run_command("backup", location)["state_hash"]
+    assert check_restore(new.binary, old.binary, location, export_state(old), archive_option) == state_hash
 
 
 def read_machine_files(directory: Path) -> dict[Path, bytes]:
@@ -156,6 +195,10 @@ def check_upgrade(old: LocalCluster, new: LocalCluster, offer_count: int) -> Non
     changed_paths = {path for path, _ in read_machine_files(new.directory).items() ^ expected_files.items()}
     assert not changed_paths, f"the old server changed {changed_paths}"
     print("The old command line works, and the old server refuses the upgraded data.")
+    if not is_release_0_1_0:
+        with create_cluster_directory(new.binary) as cluster:
+            check_history_archive(LocalCluster(old.binary, cluster.directory), cluster)
+        print("The new release continues and restores the backup of a cluster with a history archive.")
 
 
 def main() -> None:
