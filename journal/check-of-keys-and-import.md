@@ -62,7 +62,7 @@ Seven of the 33 pairs still give a second offer, such as `1 1/2` and `1.5`, `5-`
 ## Changed tests
 
 No assertion became weaker without a reason. The feed's tests got incompressible offers, and kept their limits. The deleted tests of the import concern several offers of a member with one reference, or the
-request ids of the replaced design. Two kinds of coverage went with them and have no replacement: the import's random histories, and an upgrade under `backup --follow` of a cluster with a history archive in
-`tools/check_upgrade.py`. The fourth run above continued such a backup once. Random histories of imports, exports, edits and puts might have shown finds 1, 4 and 6.
+request ids of the replaced design. Two kinds of coverage went with them. The import's random histories have no replacement. The upgrade of a cluster with a history archive is in
+`tools/check_upgrade.py` again, with the new binary's backup, and passed from `af3ef0f`. Random histories of imports, exports, edits and puts might have shown finds 1, 4 and 6.
 
 Not tested: network partitions, power loss, several hosts, TLS, S3, releases before `af3ef0f`, files above 24,000 rows, and the Rust `LiveBook` other than through Python and `solve`.
