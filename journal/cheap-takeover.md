@@ -123,7 +123,7 @@ That last fix ran only in the simulator.
 ## What remains
 
 - **A failure domain that holds the leader,** on one-core servers that lost a domain every 11 s. The gaps were 81, 101, 114 and 1,479 ms, with 12,869, 13,874, 90 and 100,786 refusals. The last came 0.15 s
-  after a new voter was promoted, so the quorum probably needed a voter that lagged. We have not found the cause of the other refusals, and the simulator shows none.
+  after a new voter was promoted, so the quorum probably needed a voter that lagged. [A later entry](lost-leader-domain.md) reproduces that, and has a likely cause of the other refusals.
 - **The return of a domain** can still cause refusals there. One cost 19,608, after a needless takeover 0.2 s into it.
 - **Distant zones.** With 22 ms between zones nothing is suspected, but a failure costs 173 to 194 ms: the timeout, and five round trips from the suspicion to a result. The pre-vote
   repeats what the quorum of suspicions has shown, and could be dropped for one of them.

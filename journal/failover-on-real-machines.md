@@ -80,7 +80,7 @@ Cells are the gap in ms and the p99 of the worst second, for all requests. The o
 
 - The first takeover doubled its timeout after takeovers that were right, which explains its second and third gaps.
 - **A domain that holds the leader still causes refusals:** 12,869, 13,874, 90 and 100,786, against 200 to 800 and up to 10,000 timeouts before. These come from a run that lost a domain every 11 s, which the old servers did not repeat.
-  The last fault came 0.15 s after a new voter had replaced a slow one. We infer that the remaining quorum needed that voter, and that it was still behind. We did not reproduce it.
+  The last fault came 0.15 s after a new voter had replaced a slow one. We inferred that the remaining quorum needed that voter, and that it was still behind. [A later entry](lost-leader-domain.md) reproduces that.
 - **Returns** of a3b60b1 had 0, 7, 459 and 19,608 refusals in the first two runs, and 2, 4, 41, 0, 22, 2,397 and 320 in that one. The 19,608 followed a needless takeover 0.2 s after the return.
   [Another entry](domain-return.md) has the causes that were removed.
 - A follower that is catching up calls a live leader overdue for as long as it lags, in one case for 21 s.

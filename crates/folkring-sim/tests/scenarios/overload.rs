@@ -5,6 +5,7 @@
 mod changes;
 mod faults;
 mod load_run;
+mod lost_domains;
 mod saturation;
 mod takeovers;
 

@@ -9,9 +9,9 @@ use super::faults::{cut_off_machine, cut_power};
 use super::load_run::{LoadRun, ORDINARY_RATE};
 use crate::fixture::Fixture;
 
-const PEAK_RATE: usize = ORDINARY_RATE * 3 / 2;
+pub const PEAK_RATE: usize = ORDINARY_RATE * 3 / 2;
 
-fn pause_machine(cluster: &mut Cluster, machine_id: MachineId) {
+pub fn pause_machine(cluster: &mut Cluster, machine_id: MachineId) {
     cluster.list_machine_nodes(machine_id).into_iter().for_each(|node_id| cluster.set_paused(node_id, true));
 }
 
@@ -21,7 +21,7 @@ fn get_leader_machine(run: &LoadRun) -> MachineId {
 }
 
 /// A real leader carries about four times scale 1.
-fn start_run(seed: u64) -> LoadRun {
+pub fn start_run(seed: u64) -> LoadRun {
     let mut run = LoadRun::start_large_cluster(seed, 1);
     run.set_cost(Role::Sequencer, 60);
     run.offer_load(PEAK_RATE, 1_200 + seed % 20);
