@@ -59,9 +59,11 @@ None of these made the simulator refuse a write or lower the credits by more tha
 
 One slow proxy did not reproduce the wrong map, because its spare is in the same zone, and the zones stay even. Both proxies of a zone must be slow.
 
-## Proposed fixes
+## Fixes that were tried and are not applied
 
-1. Promote a learner only when its match index has reached a recent commit index, such as the oldest of `Timers::commit_indexes`.
-2. Until a leader has observed the cluster for `health_timeout`, let it fill vacancies and replace impaired holders, but move no job only to even out the zones.
+Both ran together, and only against these three scenarios, which then met their expectations. They are not applied, because no other scenario has run with them.
 
-Neither has been built or measured.
+1. In `list_live_sequencers`, require a match index of `membership_index.max(self.timers.commit_indexes[0])`, as a handover does. The lag fell from 4,383 to **12** revisions, and the gap from 331 to **56 ms**.
+   The same flag selects the voters that remain when two are silent, and decides the status's warning about a restart, so those need checking. A distant learner may never be within three ticks.
+2. In `ControllerRun::plan_map`, skip `assign_jobs` while `machine_delays` is empty and the nodes are unchanged. No job then moved to a slow or lost machine in the 0.5 s that the scenarios observe.
+   That covers only the first run, because a silent node counts as impaired only after `health_timeout`. A complete fix should move no job merely to even out the zones until then, and the scenarios should then observe that long.
