@@ -64,6 +64,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [clock-steps](clock-steps.md) | Bound the cluster's time by monotonic time, and undo a jump, because all clocks can step together. |
 | [cheap-takeover](cheap-takeover.md) | Replace a leader whose newest message is overdue at a quorum, which covers death, stalls, delay and a saturated link. |
 | [domain-return](domain-return.md) | Why the return of a failure domain cost more than its loss. |
+| [lost-leader-domain](lost-leader-domain.md) | Two open bugs that make the loss of the leader's failure domain expensive, and the fixes that were tried. |
 | [silent-voters](silent-voters.md) | Make two silent voters of five learners, so that the rest survives a restart. |
 | [recovery-from-replaced-replicas](recovery-from-replaced-replicas.md) | A recovery needs every machine, or the operator's word that it is lost. |
 | [unconfirmed-time-jumps](unconfirmed-time-jumps.md) | Offers that expire inside a jump of the clocks wait for an hour or for the operator. |

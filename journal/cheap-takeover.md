@@ -118,7 +118,10 @@ needless takeover in 178 s, with a gap of 77 ms, and none in a quiet minute.
 A second set of the leader's faults had gaps of 100, 88 and 77 ms, at a p99 of 151, 147 and 132 ms. An overload of 20 s caused no takeover.
 
 The first run also showed that a follower which catches up suspected a live leader every 30 to 60 ms, because its paced appends carried the time at which they were queued. They now carry their send time.
-That last fix ran only in the simulator.
+That last fix has not run on those servers.
+
+With it, at f497802, the whole workload passed once more on 30 local machines, beside two builds and a median second's p99 of 29 ms. The leader's three faults cost gaps of 49, 45 and 46 ms, at a p99 of 51, 58 and 59.
+A proxy's cost a p99 of 51 to 60 ms, a feed gateway's 79 to 127, and a domain's 259 to 274. The domain's returns had 0, 186 and 586 refusals. There were three elections, and no violation in 29 million requests.
 
 ## What remains
 
