@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use folkring_book::{Good, MemberId, OfferId, OfferIdentity, OfferStatus, Revision, Slot, Want};
-use folkring_proxy::Cache;
+use folkring_cache::Cache;
 use folkring_role::Context;
 use folkring_topology::plan_cluster;
 use folkring_wire::batch::{

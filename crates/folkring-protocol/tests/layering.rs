@@ -8,7 +8,7 @@ const ROLES: [&[&str]; 5] = [
     &["sequencer", "consensus", "certifier", "controller", "recovery"],
     &["shard", "shard-state", "history"],
 ];
-const COMMON_CRATES: [&str; 7] = ["book", "storage", "wire", "role", "flow", "stream", "topology"];
+const COMMON_CRATES: [&str; 8] = ["book", "storage", "wire", "role", "flow", "stream", "topology", "cache"];
 
 /// The names of the project's crates that `name` imports outside its tests.
 fn list_dependencies(name: &str) -> Vec<String> {

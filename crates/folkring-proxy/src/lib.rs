@@ -10,11 +10,9 @@
 //! the first attempt, or the certifier's window does.
 
 mod backlog;
-mod cache;
 mod cancel_all;
 mod candidate;
 mod decision;
-mod follower;
 mod lookup;
 mod put;
 mod replicas;
@@ -30,6 +28,8 @@ mod verdicts;
 use std::collections::BTreeMap;
 
 use folkring_book::{Refusal, Revision, WriteResult};
+
+use folkring_cache::{Cache, LogFollower};
 use folkring_role::delay::estimate_own_delay;
 use folkring_role::pacing::TickBarrier;
 use folkring_role::{Context, Pacer, RoleMachine};
@@ -43,10 +43,8 @@ use folkring_wire::validation::BatchName;
 use folkring_wire::{Instant, Message, NodeId};
 
 use self::backlog::Backlog;
-pub use self::cache::Cache;
 pub use self::candidate::CandidateEncoder;
 use self::decision::{Decision, decide_next_step};
-use self::follower::LogFollower;
 use self::lookup::LookupCounts;
 use self::request::{Request, RequestState};
 use self::responder::Responder;
@@ -398,7 +396,8 @@ impl RoleMachine for Proxy {
             self.refuse_request(context, request, Refusal::Unavailable);
         }
         self.responder.poll(context, !self.submitter.is_idle());
-        self.follower.poll(context, &self.validator.selector);
+        self.follower
+            .poll(context, |context, shard_id| self.validator.selector.rank_replicas(context, shard_id));
     }
 
     fn publish_counters(&self, context: &mut Context) {

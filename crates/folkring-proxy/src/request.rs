@@ -1,14 +1,13 @@
 //! The state of a request inside the proxy.
 
 use folkring_book::{Refusal, Revision, UnixMillis, UnknownCause, WriteResult};
+use folkring_cache::Cache;
 use folkring_wire::batch::Position;
 use folkring_wire::message::Origin;
 use folkring_wire::task::{Response, Task};
 use folkring_wire::validation::Answer;
 use folkring_wire::{Instant, Settings, StageTimes};
 use smallvec::SmallVec;
-
-use crate::cache::Cache;
 
 /// The answer of a replica or of the cache to one check.
 pub(crate) struct Observation {

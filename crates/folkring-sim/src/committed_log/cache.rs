@@ -3,7 +3,7 @@
 //! The certifier corrects many wrong answers, so the clients' results alone would show few of them.
 
 use folkring_book::{Offer, OfferChange, OfferId};
-use folkring_proxy::Cache;
+use folkring_cache::Cache;
 use folkring_wire::batch::LogGeneration;
 use folkring_wire::validation::{Answer, Check};
 

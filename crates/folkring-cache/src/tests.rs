@@ -1,5 +1,5 @@
 use folkring_book::*;
-use folkring_role::{Action, RoleMachine};
+use folkring_role::Action;
 use folkring_test_support::build_context;
 use folkring_wire::batch::{LogGeneration, RequestDigest, TransactionWriter};
 use folkring_wire::codec::encode_value;
@@ -9,7 +9,6 @@ use folkring_wire::validation::{CachePage, append_page_offer};
 use folkring_wire::{Message, Role};
 
 use super::*;
-use crate::Proxy;
 
 const TIME_S: u64 = 1_000;
 const START: Position = Position { index: 5, revision: Revision(10), hash: 0 };
@@ -204,7 +203,7 @@ fn cache_does_not_continue_across_a_gap_a_generation_or_a_time_rewind() {
 }
 
 #[test]
-fn proxy_does_not_follow_a_feed_relay() {
+fn cache_does_not_follow_a_feed_relay() {
     for (tier, has_cache) in [(RelayTier::Zone, true), (RelayTier::Feed, false)] {
         let context = &mut build_context(Role::Proxy, Settings::default());
         let mut map = ClusterMap { version: 2, ..ClusterMap::clone(context.map()) };
@@ -212,8 +211,8 @@ fn proxy_does_not_follow_a_feed_relay() {
         map.nodes.get_mut(&source).unwrap().role = Role::Relay(tier);
         map.nodes.get_mut(&context.node_id).unwrap().log_sources = vec![LogSource::Relay(source)];
         context.update_map(&map.into());
-        let mut proxy = Proxy::new(context);
-        proxy.poll(context);
+        let mut follower = LogFollower::new(context);
+        follower.poll(context, |context, shard_id| *context.map().get_replicas(shard_id));
         let subscription_id = context.drain_actions().find_map(|action| match action {
             Action::Send {
                 message: Message::FromSubscriber(SubscriberMessage::Subscribe { subscription_id, .. }),
@@ -231,7 +230,7 @@ fn proxy_does_not_follow_a_feed_relay() {
             map_version: 2,
             stable_revision: START.revision,
         };
-        proxy.handle_message(context, source, Message::FromPublisher(heartbeat));
-        assert_eq!(proxy.cache().is_some(), has_cache, "{tier:?}");
+        follower.handle_message(context, source, Message::FromPublisher(heartbeat));
+        assert_eq!(follower.cache.is_some(), has_cache, "{tier:?}");
     }
 }

@@ -10,10 +10,9 @@ use folkring_wire::batch::{CommittedBatch, LogGeneration, Position};
 use folkring_wire::codec::{decode_value, encode_value};
 use folkring_wire::map::REPLICA_COUNT;
 use folkring_wire::validation::{Answer, BatchName, Check, PageCursor, ValidationPart, ValidationReply};
-use folkring_wire::{Instant, Message, NodeId, Role};
+use folkring_wire::{Instant, Message, NodeId, Role, ShardId};
 
-use crate::cache::Cache;
-use crate::replicas::ReplicaSelector;
+use crate::Cache;
 
 /// Keeps the names of page requests apart from those of validation rounds.
 const FIRST_PAGE_SEQUENCE: u64 = 1 << 63;
@@ -22,6 +21,8 @@ const MAX_PENDING_PAGE_COUNT: usize = 8;
 const OFFER_BYTES: u64 = 35;
 const PAGE_CPU_TIME: Duration = Duration::from_micros(800);
 
+type Replicas = [NodeId; REPLICA_COUNT];
+
 struct PageRequest {
     name: BatchName,
     cursor: PageCursor,
@@ -29,9 +30,9 @@ struct PageRequest {
     reply: Option<ValidationReply>,
 }
 
-pub(crate) struct LogFollower {
+pub struct LogFollower {
     subscriber: Subscriber,
-    pub(crate) cache: Option<Cache>,
+    pub cache: Option<Cache>,
     /// The batch that the cache has begun to apply.
     unfinished_batch: Option<CommittedBatch>,
     /// The map from which the cache's budget was derived.
@@ -60,7 +61,7 @@ fn compute_budget_bytes(context: &Context) -> usize {
 }
 
 impl LogFollower {
-    pub(crate) fn new(context: &Context) -> Self {
+    pub fn new(context: &Context) -> Self {
         Self {
             subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
             cache: None,
@@ -75,7 +76,7 @@ impl LogFollower {
     }
 
     /// Returns the cache unless it lags: it must hear the leader's log, and have applied `min_revision`.
-    pub(crate) fn get_current_cache(&self, context: &Context, min_revision: Revision) -> Option<&Cache> {
+    pub fn get_current_cache(&self, context: &Context, min_revision: Revision) -> Option<&Cache> {
         self.cache
             .as_ref()
             .filter(|cache| cache.revision() >= min_revision && self.subscriber.is_current(context))
@@ -83,14 +84,14 @@ impl LogFollower {
 
     /// Whether another proxy should be preferred for now. It is false without progress, so that nothing waits for a
     /// proxy that lacks a log source or a shard.
-    pub(crate) fn is_warming(&self, context: &Context) -> bool {
+    pub fn is_warming(&self, context: &Context) -> bool {
         context.settings.proxy_cache_bytes > 0
             && !self.cache.as_ref().is_some_and(Cache::is_warm)
             && context.now < self.progress_at + context.settings.health_timeout()
     }
 
     /// The log that the cache has followed may be lost, and then no source continues it.
-    pub(crate) fn observe_generation(&mut self, context: &mut Context, generation: LogGeneration) {
+    pub fn observe_generation(&mut self, context: &mut Context, generation: LogGeneration) {
         if self
             .cache
             .as_ref()
@@ -119,12 +120,12 @@ impl LogFollower {
         (self.page_requests, self.progress_at) = (Vec::new(), context.now);
     }
 
-    pub(crate) fn handle_link_down(&mut self, peer: NodeId) {
+    pub fn handle_link_down(&mut self, peer: NodeId) {
         self.subscriber.handle_link_down(peer);
     }
 
     /// Returns whether the cache has advanced.
-    pub(crate) fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) -> bool {
+    pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) -> bool {
         // A feed relay's batches may lack request ids, and nothing in them shows that.
         if matches!(message, Message::FromPublisher(_))
             && context.map().nodes.get(&from).is_none_or(|spec| spec.role.is_feed_relay())
@@ -137,7 +138,7 @@ impl LogFollower {
 
     /// Returns whether the cache has advanced. An entry takes 10 ms at scale 10, so it is applied in steps, between which
     /// the proxy handles requests and verdicts.
-    pub(crate) fn apply_log(&mut self, context: &mut Context) -> bool {
+    pub fn apply_log(&mut self, context: &mut Context) -> bool {
         let mut has_advanced = false;
         while let Some(event) =
             self.unfinished_batch.take().map(StreamEvent::Batch).or_else(|| self.subscriber.take_event())
@@ -166,17 +167,18 @@ impl LogFollower {
         has_advanced
     }
 
-    pub(crate) fn is_page_request(name: BatchName) -> bool {
+    pub fn is_page_request(name: BatchName) -> bool {
         name.sequence >= FIRST_PAGE_SEQUENCE
     }
 
-    pub(crate) fn handle_page_replies(&mut self, name: BatchName, mut replies: Vec<ValidationReply>) {
+    pub fn handle_page_replies(&mut self, name: BatchName, mut replies: Vec<ValidationReply>) {
         if let Some(request) = self.page_requests.iter_mut().find(|request| request.name == name) {
             request.reply = replies.pop();
         }
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context, selector: &ReplicaSelector) {
+    /// `rank_replicas` orders the replicas from which a shard's pages are requested, best first.
+    pub fn poll(&mut self, context: &mut Context, rank_replicas: impl Fn(&Context, ShardId) -> Replicas) {
         if context.settings.proxy_cache_bytes == 0 {
             return;
         }
@@ -206,19 +208,19 @@ impl LogFollower {
         self.pause_ends.retain(|&pause_end| !context.is_due(pause_end));
         for _ in self.pause_ends.len()..cache.count_idle_cursors() {
             if self.page_requests.len() < MAX_PENDING_PAGE_COUNT && context.is_background_step_due() {
-                self.request_page(context, selector);
+                self.request_page(context, &rank_replicas);
             }
         }
     }
 
-    fn request_page(&mut self, context: &mut Context, selector: &ReplicaSelector) {
+    fn request_page(&mut self, context: &mut Context, rank_replicas: impl Fn(&Context, ShardId) -> Replicas) {
         let Some(cache) = &mut self.cache else { return };
         let Some(cursor) = cache.begin_page() else { return };
         let check = Check::CachePage(cursor);
         context.charge_background_step(PAGE_CPU_TIME);
         // Cursors also rotate after a failure, so a plain rotation could give one of them the same replica every time.
         let rank = (self.failed_page_count.wrapping_mul(0x9e37_79b9) >> 16) as usize % REPLICA_COUNT;
-        let replica = selector.rank_replicas(context, context.map().get_slot_owner(check.slot()))[rank];
+        let replica = rank_replicas(context, context.map().get_slot_owner(check.slot()))[rank];
         let part = ValidationPart {
             replica,
             min_revision: cache.revision(),
@@ -270,7 +272,7 @@ mod tests {
         for expected_mib in [24, 64] {
             let mut context = create_context(&map);
             assert_eq!(compute_budget_bytes(&context), expected_mib << 20);
-            follower.poll(&mut context, &ReplicaSelector::default());
+            follower.poll(&mut context, |context, shard_id| *context.map().get_replicas(shard_id));
             if follower.cache.is_none() {
                 follower.start_cache(&context, Position::default());
             }

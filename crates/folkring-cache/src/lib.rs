@@ -1,8 +1,9 @@
 //! A partial copy of the book and of recent request ids, with which a proxy validates without a shard.
 //!
 //! Every answer holds at the cache's revision, so the certifier treats it like a replica's. What the cache lacks is
-//! unknown, never missing. [`crate::follower`] supplies it with the log. See `journal/proxy-cache.md`.
+//! unknown, never missing. A [`LogFollower`] supplies it with the log. See `journal/proxy-cache.md`.
 
+mod follower;
 mod ids;
 mod offers;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use folkring_wire::batch::{
 use folkring_wire::validation::{Answer, Check};
 use folkring_wire::{ClusterMap, Settings};
 
+pub use self::follower::LogFollower;
 use self::ids::{IdFilter, TimedId};
 use self::offers::OfferTable;
 use self::warming::Warming;
