@@ -52,7 +52,9 @@ fn open_role(context: &mut Context, config: &NodeConfig) -> Result<Box<dyn RoleM
         Role::Proxy => Box::new(Proxy::new(context)),
         Role::MachineLog => Box::new(MachineLog::open(context, config)?),
         Role::Relay(_) => Box::new(Relay::new(context)),
+        Role::LogServer(_) => Box::new(Relay::new(context)),
         Role::Sequencer => Box::new(Sequencer::open(context, config)?),
+        Role::Cache(_) => Box::new(Relay::new(context)),
         Role::Shard(shard_id) => {
             folkring_shard::log_recovery::mark_original_disk(config)?;
             Box::new(Shard::open(context, config, shard_id)?)

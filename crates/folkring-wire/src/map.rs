@@ -7,6 +7,7 @@ mod role;
 mod time_floors;
 mod time_jump;
 mod time_rewinds;
+mod wide;
 
 use std::collections::BTreeMap;
 
@@ -20,6 +21,10 @@ pub use self::role::{RelayTier, Role};
 pub use self::time_floors::TimeFloors;
 pub use self::time_jump::{Expiry, ExpiryTimes, JumpKind, TimeJump};
 pub use self::time_rewinds::{TimeRewind, TimeRewinds};
+pub use self::wide::{
+    MAX_PARTITION_COUNT, MAX_STRIPE_COUNT, PartitionId, PartitionSpec, ServiceState, StripeId, StripeSpec,
+    WideLayout, WidePlan,
+};
 
 define_id! { MachineId(u32) }
 define_id! {

@@ -32,7 +32,7 @@ impl Projection {
     pub fn from_role(role: Role) -> Self {
         match role {
             _ if role == Role::Gateway || role.is_feed_relay() => Self::ForGateways,
-            Role::Proxy | Role::Relay(RelayTier::Zone) => Self::ForProxies,
+            Role::Proxy | Role::Cache(_) | Role::Relay(RelayTier::Zone) => Self::ForProxies,
             _ => Self::Whole,
         }
     }

@@ -21,10 +21,46 @@ pub struct MapExtension {
     /// Stored after the fields of format 3.
     #[serde(skip)]
     pub time_floors: super::TimeFloors,
-    /// Stored after the fields of format 4.
+    /// This field and the following ones are in `Format5Fields`.
     #[serde(skip)]
     pub time_jump: Option<super::TimeJump>,
+    #[serde(skip)]
+    pub wide: super::WideLayout,
+    /// The version of the last map that halted the market, suspended a member or revoked a token. The leader returns
+    /// candidates that a proxy decided under an older map.
+    #[serde(skip)]
+    pub admission_version: u64,
+    /// A replica that has applied a map with this flag has applied only stable entries since.
+    #[serde(skip)]
+    pub has_stable_prefix: bool,
 }
+
+/// Defines the struct that stores the listed fields of [`MapExtension`], in their order.
+macro_rules! define_stored_fields {
+    ($name:ident { $($field:ident: $type:ty,)* }) => {
+        #[derive(Default, PartialEq, Serialize, Deserialize)]
+        struct $name<'a> {
+            $($field: Cow<'a, $type>,)*
+        }
+
+        impl<'a> $name<'a> {
+            fn borrow_from(extension: &'a MapExtension) -> Self {
+                Self { $($field: Cow::Borrowed(&extension.$field),)* }
+            }
+
+            fn move_into(self, extension: &mut MapExtension) {
+                $(extension.$field = self.$field.into_owned();)*
+            }
+        }
+    };
+}
+
+define_stored_fields!(Format5Fields {
+    time_jump: Option<super::TimeJump>,
+    wide: super::WideLayout,
+    admission_version: u64,
+    has_stable_prefix: bool,
+});
 
 /// To change a released layout, freeze its variant's type and append another variant.
 #[derive(Serialize, Deserialize)]
@@ -34,15 +70,15 @@ enum StoredExtension<'a> {
     Format2WithPendingGrowth,
     Format3(Cow<'a, MapExtension>),
     Format4(Cow<'a, MapExtension>, Cow<'a, super::TimeFloors>),
-    Format5(Cow<'a, MapExtension>, Cow<'a, super::TimeFloors>, super::TimeJump),
+    Format5(Cow<'a, MapExtension>, Cow<'a, super::TimeFloors>, Format5Fields<'a>),
 }
 
 pub(super) fn serialize<S: Serializer>(extension: &MapExtension, serializer: S) -> Result<S::Ok, S::Error> {
     let (base, time_floors) = (Cow::Borrowed(extension), Cow::Borrowed(&extension.time_floors));
-    let stored = match extension.time_jump {
-        Some(time_jump) => StoredExtension::Format5(base, time_floors, time_jump),
-        None if time_floors.iter().len() > 0 => StoredExtension::Format4(base, time_floors),
-        None => StoredExtension::Format3(base),
+    let stored = match Format5Fields::borrow_from(extension) {
+        fields if fields != Format5Fields::default() => StoredExtension::Format5(base, time_floors, fields),
+        _ if time_floors.iter().len() > 0 => StoredExtension::Format4(base, time_floors),
+        _ => StoredExtension::Format3(base),
     };
     stored.serialize(serializer)
 }
@@ -56,9 +92,9 @@ pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
         StoredExtension::Format4(stored, time_floors) => {
             extension = MapExtension { time_floors: time_floors.into_owned(), ..stored.into_owned() }
         }
-        StoredExtension::Format5(stored, time_floors, time_jump) => {
-            let (time_floors, time_jump) = (time_floors.into_owned(), Some(time_jump));
-            extension = MapExtension { time_floors, time_jump, ..stored.into_owned() }
+        StoredExtension::Format5(stored, time_floors, fields) => {
+            extension = MapExtension { time_floors: time_floors.into_owned(), ..stored.into_owned() };
+            fields.move_into(&mut extension);
         }
     }
     Ok(extension)
@@ -80,5 +116,14 @@ mod tests {
             assert_eq!(decode_value::<(ClusterMap, u64)>(&stored), (expected.clone(), 300));
             assert_eq!(decode_value::<ClusterMap>(&encode_value(&expected)), expected);
         }
+    }
+
+    #[test]
+    fn keeps_the_fields_of_format_5() {
+        let mut expected = ClusterMap::default();
+        expected.extension.wide.plan.stripe_count = Some(4);
+        expected.extension.wide.write_gateways_follow_log = false;
+        (expected.extension.admission_version, expected.extension.has_stable_prefix) = (9, true);
+        assert_eq!(decode_value::<ClusterMap>(&encode_value(&expected)), expected);
     }
 }

@@ -113,6 +113,7 @@ impl ClusterMap {
             Role::Relay(RelayTier::Feed) => "feed relay",
             Role::STORAGE_RELAY => "storage relay",
             Role::MachineLog => "machine log",
+            Role::LogServer(_) => "log server",
             role => role.as_str(),
         }
     }

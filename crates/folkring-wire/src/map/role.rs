@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::{PartitionId, StripeId};
 use crate::ShardId;
 
 /// What a relay carries. The retired tiers occur only in maps of storage format 2, from which the controller removes them.
@@ -30,6 +31,8 @@ pub enum Role {
     Sequencer,
     Relay(RelayTier),
     MachineLog,
+    LogServer(StripeId),
+    Cache(PartitionId),
 }
 
 impl Role {
@@ -45,7 +48,7 @@ impl Role {
 
     /// Whether the node forwards the log that it receives.
     pub fn forwards_log(self) -> bool {
-        matches!(self, Self::Relay(_) | Self::MachineLog)
+        matches!(self, Self::Relay(_) | Self::MachineLog | Self::LogServer(_))
     }
 
     /// The `role` in the public status, which lists a machine log as a relay with the job `machine log`.
@@ -56,6 +59,8 @@ impl Role {
             Self::Shard(_) => "shard",
             Self::Sequencer => "sequencer",
             Self::Relay(_) | Self::MachineLog => "relay",
+            Self::LogServer(_) => "log_server",
+            Self::Cache(_) => "cache",
         }
     }
 }
@@ -78,6 +83,8 @@ enum StoredRole {
     Shard(ShardId),
     Sequencer,
     Forwarding(usize),
+    LogServer(StripeId),
+    Cache(PartitionId),
 }
 
 impl From<Role> for StoredRole {
@@ -87,6 +94,8 @@ impl From<Role> for StoredRole {
             Role::Proxy => Self::Proxy,
             Role::Shard(shard_id) => Self::Shard(shard_id),
             Role::Sequencer => Self::Sequencer,
+            Role::LogServer(stripe_id) => Self::LogServer(stripe_id),
+            Role::Cache(partition_id) => Self::Cache(partition_id),
             Role::Relay(_) | Role::MachineLog => {
                 let index = FORWARDING_ROLES.iter().position(|&other| other == role);
                 Self::Forwarding(index.expect("FORWARDING_ROLES lists every relay tier"))
@@ -104,6 +113,8 @@ impl TryFrom<StoredRole> for Role {
             StoredRole::Proxy => Self::Proxy,
             StoredRole::Shard(shard_id) => Self::Shard(shard_id),
             StoredRole::Sequencer => Self::Sequencer,
+            StoredRole::LogServer(stripe_id) => Self::LogServer(stripe_id),
+            StoredRole::Cache(partition_id) => Self::Cache(partition_id),
             StoredRole::Forwarding(index) => {
                 *FORWARDING_ROLES.get(index).ok_or_else(|| format!("relay tier {index} is unknown"))?
             }
@@ -118,7 +129,7 @@ mod tests {
 
     #[test]
     fn roles_keep_their_released_encoding() {
-        let cases: [(Role, &[u8]); 8] = [
+        let cases: [(Role, &[u8]); 10] = [
             (Role::Gateway, &[0]),
             (Role::Proxy, &[1]),
             (Role::Shard(ShardId(5)), &[2, 5]),
@@ -127,6 +138,8 @@ mod tests {
             (Role::STORAGE_RELAY, &[4, 1]),
             (Role::MachineLog, &[4, 2]),
             (Role::Relay(RelayTier::Feed), &[4, 6]),
+            (Role::LogServer(StripeId(7)), &[5, 7]),
+            (Role::Cache(PartitionId(9)), &[6, 9]),
         ];
         for (role, expected_bytes) in cases {
             assert_eq!(encode_value(&role), expected_bytes);
