@@ -60,6 +60,14 @@ pub struct NodeReport {
     pub host: Option<HostUsage>,
 }
 
+type Replies = BTreeMap<NodeId, Envelope>;
+
+struct Exchange {
+    replies: Replies,
+    /// The recipients that completed a handshake.
+    connection_count: u64,
+}
+
 pub struct Operator {
     bundle: Bundle,
     config: ClusterConfig,
@@ -129,16 +137,8 @@ impl Operator {
     /// Like [`Self::refresh_map`], but asks only `recipients`.
     pub fn fetch_map(&mut self, recipients: Vec<NodeId>) -> Result<bool> {
         let request = Envelope::GetMap { known_version: self.map.version };
-        let deadline = Instant::now() + self.reply_timeout;
-        let mut replies = self.exchange_messages(recipients.clone(), &request, |_, _| false)?;
-        for machine_id in list_certified_machines(&self.bundle, &self.map) {
-            if !replies.is_empty() || Instant::now() >= deadline {
-                break;
-            }
-            // Every connection has failed before the timeout, so the certificate may have been refused.
-            self.credentials = Some(self.bundle.read_credentials(machine_id)?);
-            replies = self.exchange_messages(recipients.clone(), &request, |_, _| false)?;
-        }
+        let (replies, credentials) = self.request_replies(&recipients, &request, |_, _| false)?;
+        self.credentials = credentials;
         let maps =
             replies.into_values().filter_map(|reply| if let Envelope::Map(map) = reply { map } else { None });
         let Some(newest) = maps.max_by_key(|map| map.version) else { return Ok(false) };
@@ -153,8 +153,8 @@ impl Operator {
     pub fn fetch_sequencer_views(&self) -> Result<BTreeMap<NodeId, ClusterStatus>> {
         let is_from_leader = |sender, reply: &Envelope| matches!(reply, Envelope::Protocol(Message::Status { status, .. }) if status.leader == Some(sender));
         let request = Envelope::Protocol(Message::GetStatus { tag: 0 });
-        let replies =
-            self.exchange_messages(self.map.list_nodes(Role::Sequencer), &request, is_from_leader)?;
+        let sequencers = Vec::from_iter(self.map.list_nodes(Role::Sequencer));
+        let (replies, _) = self.request_replies(&sequencers, &request, is_from_leader)?;
         let views = replies.into_iter().filter_map(|(sender, reply)| match reply {
             Envelope::Protocol(Message::Status { status, .. }) => Some((sender, *status)),
             _ => None,
@@ -185,6 +185,30 @@ impl Operator {
         self.exchange_messages(sequencers, &Envelope::NodeExits(exits), |_, _| false).map(drop)
     }
 
+    /// Like [`Self::exchange_messages`], but repeats `request` with another machine's certificate while a node refuses the
+    /// current one. A reply does not prove a certificate valid, because its sender may have missed that machine's removal.
+    /// Also returns the last credentials.
+    fn request_replies(
+        &self,
+        recipients: &[NodeId],
+        request: &Envelope,
+        is_final: impl Fn(NodeId, &Envelope) -> bool + Sync,
+    ) -> Result<(Replies, Option<MachineCredentials>)> {
+        let (deadline, mut credentials) = (Instant::now() + self.reply_timeout, self.credentials.clone());
+        let mut machine_ids = list_certified_machines(&self.bundle, &self.map).into_iter();
+        loop {
+            let Exchange { replies, connection_count } =
+                self.run_exchange(credentials.clone(), recipients.iter().copied(), request, &is_final)?;
+            // A node checks the certificate's machine after the handshake, and then closes the connection.
+            let is_refused = connection_count > replies.len() as u64
+                && !replies.iter().any(|(&sender, reply)| is_final(sender, reply));
+            match machine_ids.next().filter(|_| is_refused && Instant::now() < deadline) {
+                Some(machine_id) => credentials = Some(self.bundle.read_credentials(machine_id)?),
+                None => return Ok((replies, credentials)),
+            }
+        }
+    }
+
     /// Sends `request` to `recipients`, and collects one reply from each that is reachable, until a reply
     /// satisfies `is_final` or `reply_timeout` has passed since their names were resolved.
     fn exchange_messages(
@@ -192,14 +216,24 @@ impl Operator {
         recipients: impl IntoIterator<Item = NodeId>,
         request: &Envelope,
         is_final: impl Fn(NodeId, &Envelope) -> bool + Sync,
-    ) -> Result<BTreeMap<NodeId, Envelope>> {
+    ) -> Result<Replies> {
+        Ok(self.run_exchange(self.credentials.clone(), recipients, request, is_final)?.replies)
+    }
+
+    fn run_exchange(
+        &self,
+        credentials: Option<MachineCredentials>,
+        recipients: impl IntoIterator<Item = NodeId>,
+        request: &Envelope,
+        is_final: impl Fn(NodeId, &Envelope) -> bool + Sync,
+    ) -> Result<Exchange> {
         let cluster_id = self.config.cluster_id.as_u128();
         let node_id = NodeId(rand::random_range(FIRST_OPERATOR_ID.0..u32::MAX));
         let identity = Identity { cluster_id, epoch: self.map.epoch, node_id, incarnation: rand::random() };
         let mut pending: BTreeSet<NodeId> = recipients.into_iter().collect();
         let mut replies = BTreeMap::new();
         let exchange = async {
-            let mut transport = Transport::start(identity, self.credentials.clone(), Vec::new());
+            let mut transport = Transport::start(identity, credentials, Vec::new());
             pending.iter().for_each(|&recipient| transport.send_message(recipient, Channel::Bulk, request));
             let addresses =
                 pending.iter().filter_map(|&peer| resolve_node_address(cluster_id, &self.map, None, peer));
@@ -225,16 +259,17 @@ impl Operator {
                 if pending.is_empty() { Poll::Ready(()) } else { Poll::Pending }
             });
             select(pin!(completion), pin!(timeout)).await;
+            transport.traffic().connection_count
         };
         // The caller may be on a thread of another runtime, where `block_on` panics.
-        let run_exchange = || {
+        let run_on_runtime = || {
             tokio::runtime::Builder::new_current_thread()
                 .enable_all()
                 .build()
                 .map(|runtime| runtime.block_on(exchange))
         };
-        std::thread::scope(|scope| scope.spawn(run_exchange).join())
+        let connection_count = std::thread::scope(|scope| scope.spawn(run_on_runtime).join())
             .map_err(|_| anyhow!("the request panicked"))??;
-        Ok(replies)
+        Ok(Exchange { replies, connection_count })
     }
 }

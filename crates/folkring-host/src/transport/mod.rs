@@ -68,6 +68,8 @@ struct LinkKey {
 pub struct Traffic {
     pub write_count: u64,
     pub sent_bytes: u64,
+    /// Completed handshakes.
+    pub connection_count: u64,
 }
 
 pub struct Transport {
@@ -258,6 +260,7 @@ impl Transport {
         link.is_dialing &= !is_dialed;
         match result.and_then(|peer| check_machine_ids(&self.map, peer.machine_id).map(|()| peer)) {
             Ok(established) => {
+                self.traffic.connection_count += 1;
                 if link.is_superseded_by(&established, is_dialed, self.now) {
                     self.failed_peers.fail_link(key, link, anyhow!("the peer reconnected"), self.now);
                 }

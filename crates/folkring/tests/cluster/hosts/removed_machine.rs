@@ -68,3 +68,27 @@ fn client_that_has_listed_the_gateways_refuses_the_certificate_of_a_removed_mach
 fn known_issue_client_that_has_not_reached_the_cluster_accepts_the_certificate_of_a_removed_machine() {
     accept_client_at_removed_machine(1).expect_err("the client accepted the certificate");
 }
+
+#[test]
+fn status_ignores_the_nodes_that_accept_a_removed_certificate_because_they_missed_the_removal() {
+    let mut hosts = Hosts::start();
+    let directory = &hosts.directory.clone();
+    run_command(directory, &format!("cluster add-machines {}", hosts.format_host(3))).unwrap();
+    hosts.distribute_bundle();
+    hosts.start_machine(3);
+    wait_until_healthy(directory);
+    let outdated_bundle = tempfile::tempdir().unwrap();
+    copy_directory(&directory.get_bundle().path, outdated_bundle.path());
+    hosts.stop_machine(0);
+    run_command(directory, "cluster remove-machine 0").unwrap();
+    wait_for_status(directory, |status| status.is_healthy() && status.machines[0].machine_id == 1);
+    hosts.start_machine(0);
+
+    // Each request starts with a random one of four certificates.
+    for _ in 0..20 {
+        let bundle = tempfile::tempdir().unwrap();
+        copy_directory(outdated_bundle.path(), bundle.path());
+        let status = fetch_cluster_status(&ClusterDirectory::new(bundle.path())).unwrap();
+        assert_eq!(status.machines[0].machine_id, 1, "{:?}", status.problems);
+    }
+}
