@@ -1,23 +1,13 @@
-//! Decides whether a node is persistently slower than its alternative. No timeout detects such a node.
-//!
-//! Leaders, followers, proxies and log sources are all judged by the same rule. In each period, the tail-weighted delay
-//! of the node is compared with that of an alternative, and the excess beyond a margin is summed up (a CUSUM test).
-//! Only the difference counts, so a cluster that is slow or spread out everywhere changes nothing. A node that adds 20 ms
-//! is slow after half a second, one that adds 5 ms within 3 s, and one that stalls once, for however long, never.
-//! See `journal/slow-machines.md`.
+//! The delays by which the rule of [`folkring_route`] judges a node. See `journal/slow-machines.md`.
 
 use std::time::Duration;
 
+use folkring_route::{COMPARISON_PERIOD_US, ExcessSum};
 use folkring_wire::Instant;
 
 use crate::Context;
 
-pub const COMPARISON_PERIOD: Duration = Duration::from_millis(110);
-/// A busy node answers later than an idle one, so the margin is `slow_route_margin` plus this share of the alternative's delay.
-const MARGIN_SHARE: f64 = 0.5;
-/// The most that one period adds to the sum or subtracts from it.
-const MAX_EXCESS_MS: f64 = 12.0;
-const SLOW_SUM_MS: f64 = 4.0 * MAX_EXCESS_MS;
+pub const COMPARISON_PERIOD: Duration = Duration::from_micros(COMPARISON_PERIOD_US);
 /// Bounds what one long stall, or a high loss rate, adds to a node's estimate of itself.
 const MAX_OWN_DELAY: Duration = Duration::from_millis(20);
 const TOLERATED_LOSS_PERCENT: f64 = 0.5;
@@ -47,11 +37,9 @@ impl DelayMeter {
     }
 }
 
+/// An [`ExcessSum`] with the cluster's margin, for the leader, its followers and whole machines.
 #[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
-pub struct SlownessDetector {
-    excess_sum_ms: f64,
-    is_slow: bool,
-}
+pub struct SlownessDetector(ExcessSum);
 
 impl SlownessDetector {
     /// Call it once per [`COMPARISON_PERIOD`]. `None` stands for a node that did not answer.
@@ -61,25 +49,17 @@ impl SlownessDetector {
         delay: Option<Duration>,
         alternative_delay: Option<Duration>,
     ) {
-        let excess_ms = match [delay, alternative_delay].map(|delay| Some(delay?.as_secs_f64() * 1e3)) {
-            [_, None] => -MAX_EXCESS_MS,
-            [None, _] => MAX_EXCESS_MS,
-            [Some(own_ms), Some(other_ms)] => {
-                own_ms - other_ms * (1.0 + MARGIN_SHARE) - context.settings.slow_route_margin_ms as f64
-            }
-        };
-        self.excess_sum_ms =
-            (self.excess_sum_ms + excess_ms.clamp(-MAX_EXCESS_MS, MAX_EXCESS_MS)).clamp(0.0, SLOW_SUM_MS);
-        self.is_slow = self.excess_sum_ms >= SLOW_SUM_MS || (self.is_slow && self.is_suspected());
+        let [delay_us, alternative_us] =
+            [delay, alternative_delay].map(|delay| Some(delay?.as_micros() as u64));
+        self.0.compare_delays(delay_us, alternative_us, context.settings.slow_route_margin_ms * 1_000);
     }
 
-    /// Stays true until the sum has returned to zero.
     pub fn is_slow(&self) -> bool {
-        self.is_slow
+        self.0.is_slow()
     }
 
     pub fn is_suspected(&self) -> bool {
-        self.excess_sum_ms > 0.0
+        self.0.is_suspected()
     }
 }
 
@@ -120,33 +100,4 @@ pub fn estimate_host_delay(context: &Context) -> Duration {
 /// The tail delay that this node adds to what passes through it. An occasional probe would miss most of it.
 pub fn estimate_own_delay(context: &Context) -> Duration {
     context.tick_clock.jitter_meter.mean_jitter.max(estimate_host_delay(context))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// `get_delays_ms` returns both delays in a period. Returns the number of periods until the first node is slow.
-    fn count_periods_until_slow(get_delays_ms: impl Fn(u64) -> [u64; 2]) -> Option<u64> {
-        let context = crate::build_context(Default::default());
-        let mut detector = SlownessDetector::default();
-        (1..1_000).find(|&period| {
-            let [delay, alternative] = get_delays_ms(period).map(|ms| Some(Duration::from_millis(ms)));
-            detector.compare_delays(&context, delay, alternative);
-            detector.is_slow()
-        })
-    }
-
-    #[test]
-    fn detects_a_larger_excess_sooner() {
-        let period_counts = [62, 22, 7].map(|delay_ms| count_periods_until_slow(|_| [delay_ms, 2]));
-        assert_eq!(period_counts, [4, 4, 24].map(Some));
-    }
-
-    #[test]
-    fn ignores_small_differences_and_isolated_stalls() {
-        assert_eq!(count_periods_until_slow(|_| [4, 2]), None);
-        assert_eq!(count_periods_until_slow(|_| [440, 400]), None);
-        assert_eq!(count_periods_until_slow(|period| [if period % 20 < 3 { 900 } else { 2 }, 2]), None);
-    }
 }
