@@ -11,6 +11,7 @@ pub mod credit;
 pub mod hints;
 pub mod map;
 pub mod message;
+pub mod order;
 pub mod query;
 pub mod recovery;
 pub mod reply_size;

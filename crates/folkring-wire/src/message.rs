@@ -232,6 +232,24 @@ pub enum Message {
     /// Leader to proxy: the shards that were not durable when a batch's `Verdicts` left have become so.
     Durability(crate::certification::Durability),
     Hint(crate::hints::HintMessage),
+
+    /// Log server to leader: bodies that two servers of the stripe have synced.
+    CertifyKeys {
+        stripe_id: crate::map::StripeId,
+        tick: Tick,
+        bodies: Vec<crate::order::BodyKeys>,
+    },
+    /// Leader to a log server that has sent `CertifyKeys`: the replies to those bodies, each with the proxy that receives it.
+    StripeProgress(Vec<(NodeId, Message)>),
+    /// Log server to leader, which replies with `LogBounds`.
+    GetLogBounds,
+    LogBounds {
+        /// The leader has truncated its log up to this index.
+        first_index: u64,
+        /// No entry after `last_index` names a body whose `base_index` is below this one.
+        horizon: u64,
+        last_index: u64,
+    },
 }
 
 impl Message {
