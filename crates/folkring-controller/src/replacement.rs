@@ -148,10 +148,12 @@ pub(crate) fn finish_joins(map: &mut ClusterMap, assessment: &Assessment) {
         if is_ready {
             map.nodes.remove(&predecessor);
             transfer_links(map, predecessor, node_id);
-            if let Role::Shard(shard_id) = role {
-                let replicas = &mut map.shards[shard_id.index()].replicas;
-                *replicas = replicas.map(|replica| if replica == predecessor { node_id } else { replica });
-            }
+            let peers = match role {
+                Role::Shard(shard_id) => Some(&mut map.shards[shard_id.index()].replicas),
+                Role::LogServer(id) => map.extension.wide.stripes.get_mut(&id).map(|spec| &mut spec.servers),
+                _ => None,
+            };
+            peers.into_iter().flatten().filter(|peer| **peer == predecessor).for_each(|peer| *peer = node_id);
         } else if !assessment.voters.contains(&node_id) {
             map.nodes.remove(&node_id);
         }

@@ -7,7 +7,8 @@ use folkring_wire::map::{Load, LogSource, Plan, RelayTier};
 use folkring_wire::{ClusterMap, NodeId, Role};
 
 fn plan_with(machine_count: usize, core_count: u16, plan: Plan) -> Result<ClusterMap, TopologyError> {
-    let options = TopologyOptions { plan, core_counts: vec![core_count; machine_count], shard_count: None };
+    let options =
+        TopologyOptions { plan, core_counts: vec![core_count; machine_count], ..Default::default() };
     plan_cluster(vec![Default::default(); machine_count], &options)
 }
 

@@ -74,6 +74,12 @@ impl SimulationConfig {
         };
     }
 
+    /// Fixes the counts of the wide path; 0 is inline. The new nodes share the machines unless there are about 30.
+    pub fn set_wide_layout(&mut self, stripe_count: usize, partition_count: usize) {
+        let plan = &mut self.topology.wide_plan;
+        (plan.stripe_count, plan.cache_partition_count) = (Some(stripe_count), Some(partition_count));
+    }
+
     /// Makes a few hundred requests cause checkpoints, truncation and garbage collection.
     pub fn shrink_retention(&mut self) {
         self.settings = Settings {

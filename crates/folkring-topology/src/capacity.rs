@@ -10,8 +10,8 @@
 use folkring_wire::ClusterMap;
 use folkring_wire::map::{Load, Plan, REPLICA_COUNT};
 
-use crate::compute_voter_count;
 use crate::costs::{Costs, PEAK_FACTOR};
+use crate::{CACHE_COPY_COUNT, Width, compute_voter_count};
 
 const ZONE_COUNT: usize = REPLICA_COUNT;
 const OVERCOMMIT_PRECISION: f64 = 1.01;
@@ -23,6 +23,8 @@ const BYTES_PER_OFFER: f64 = 200.0;
 const SERIAL_CORE_COUNT: usize = 2;
 /// The cores that a gateway, or the replicas of a storage machine, can use.
 const PARALLEL_CORE_COUNT: usize = 4;
+/// The feed relays of one zone that subscribe to the stripes, if no zone relay is above them.
+const MAX_FEED_ROOT_COUNT: usize = 2;
 /// Each further replica on a core costs it wakeups, and a single one is no faster.
 const SHARDS_PER_CORE: usize = 2;
 
@@ -39,6 +41,7 @@ pub enum Sharing {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct RoleCounts {
+    pub width: Width,
     /// A storage group is three machines with the same shards.
     pub storage_group_count: usize,
     /// For a new group, unless the operator gives the shard count.
@@ -61,6 +64,7 @@ pub struct RoleCounts {
 #[derive(Clone, Copy)]
 struct Model {
     plan: Plan,
+    width: Width,
     machine_count: usize,
     /// Of the median machine.
     core_count: usize,
@@ -71,7 +75,7 @@ struct Model {
 }
 
 impl Model {
-    fn new(map: &ClusterMap) -> Self {
+    fn new(map: &ClusterMap, width: Width) -> Self {
         let (mut core_counts, mut zone_sizes) = (Vec::new(), [0; ZONE_COUNT]);
         for machine_id in map.list_machines_in_service() {
             core_counts.push(map.get_core_count(machine_id));
@@ -80,6 +84,7 @@ impl Model {
         core_counts.sort_unstable();
         Self {
             plan: map.layout().plan,
+            width,
             machine_count: core_counts.len(),
             core_count: core_counts[(core_counts.len() - 1) / 2],
             voter_count: compute_voter_count(map),
@@ -90,12 +95,13 @@ impl Model {
 
     /// Returns the counts, and whether the machines have enough cores for them if all roles share all machines.
     fn count_roles(&self, overcommit: f64) -> (RoleCounts, bool) {
-        let Self { plan, machine_count, core_count, voter_count, .. } = *self;
+        let Self { plan, width, machine_count, core_count, voter_count, .. } = *self;
         let [serial_cores, parallel_cores] =
             [SERIAL_CORE_COUNT, PARALLEL_CORE_COUNT].map(|max| core_count.min(max));
         let [serial_budget, parallel_budget] =
             [serial_cores, parallel_cores].map(|count| count as f64 * overcommit);
-        let costs = Costs::new(plan.load, overcommit);
+        let mut costs = Costs::new(plan.load, overcommit);
+        costs.width = width;
 
         // Memory cannot be overcommitted beyond its reserve.
         let offer_bytes =
@@ -116,22 +122,32 @@ impl Model {
         // Every request waits for these roles, so machines that they share are only filled by half.
         let commit_utilization = costs.build_sequencer(proxy_count, group_count).sum_utilization(voter_count)
             + costs.build_storage().sum_utilization(group_count) * ZONE_COUNT as f64
-            + proxy.sum_utilization(proxy_count);
+            + proxy.sum_utilization(proxy_count)
+            + costs.build_cache(proxy_count).sum_utilization(width.partition_count) * CACHE_COPY_COUNT as f64
+            + costs.build_log_server(proxy_count, group_count, 1).sum_utilization(width.stripe_count)
+                * ZONE_COUNT as f64;
         let commit_cores = (2.0 * commit_utilization / overcommit).ceil() as usize;
         let mut storage_relay_levels = costs.plan_storage_relays(group_count, serial_budget);
-        let dedicated_count =
-            voter_count + count_relays(&storage_relay_levels) + group_count * ZONE_COUNT + proxy_count;
+        storage_relay_levels.retain(|_| width.stripe_count == 0);
+        let dedicated_count = voter_count
+            + count_relays(&storage_relay_levels)
+            + group_count * ZONE_COUNT
+            + proxy_count
+            + width.count_nodes();
         let shared_count = (commit_cores.div_ceil(core_count))
             .max(voter_count.max(group_count * ZONE_COUNT).max(proxy_count))
             .next_multiple_of(ZONE_COUNT);
 
         let plan_relays = |standby_count, edge_count| {
-            plan_relays(
-                costs.compute_fan_outs(serial_budget),
-                voter_count - 1,
-                proxy_count + standby_count,
-                edge_count,
-            )
+            // With stripes, the caches subscribe to those.
+            let cache_count = match width {
+                Width { partition_count: 0, .. } => proxy_count + standby_count,
+                Width { stripe_count: 0, partition_count, .. } => partition_count * CACHE_COPY_COUNT,
+                _ => 0,
+            };
+            let idle_count = if width.write_gateways_follow_log { 0 } else { writer_count };
+            let edge_count = usize::saturating_sub(edge_count, idle_count);
+            plan_relays(costs.compute_fan_outs(serial_budget), voter_count - 1, cache_count, edge_count)
         };
         let gateway_count = writer_count.max(ZONE_COUNT) + reader_count.max(ZONE_COUNT);
         let try_layout = |commit_machine_count: usize, standby_count| {
@@ -155,6 +171,7 @@ impl Model {
         storage_relay_levels.retain(|_| sharing == Sharing::None);
         let derived_writer_count = if sharing == Sharing::Full { 0 } else { writer_count.max(ZONE_COUNT) };
         let counts = RoleCounts {
+            width,
             storage_group_count: group_count,
             shards_per_group: SHARDS_PER_CORE * parallel_cores,
             active_proxy_count: plan.proxy_count.unwrap_or(proxy_count.min(machine_count)),
@@ -173,7 +190,16 @@ impl Model {
 impl RoleCounts {
     /// The counts for the plan of `map`, on its machines in service.
     pub fn new(map: &ClusterMap) -> Self {
-        let model = Model::new(map);
+        let plan = map.wide().plan;
+        let partition_count = plan.cache_partition_count.unwrap_or(0);
+        let write_gateways_follow_log =
+            partition_count == 0 || plan.write_gateways_follow_log.unwrap_or(true);
+        let stripe_count = plan.stripe_count.unwrap_or(0);
+        Self::with_width(map, Width { stripe_count, partition_count, write_gateways_follow_log })
+    }
+
+    pub(crate) fn with_width(map: &ClusterMap, width: Width) -> Self {
+        let model = Model::new(map, width);
         // A gateway delays the other nodes of a machine with one core, so there it is a last resort.
         let may_share_fully =
             model.core_count > 1 || model.count_roles(MAX_OVERCOMMIT).0.sharing == Sharing::Full;
@@ -192,7 +218,8 @@ impl RoleCounts {
 
 /// What the layout of `map` sustains with a third in reserve, by the model. It is at most the planned request rate.
 pub fn estimate_capacity(map: &ClusterMap) -> Load {
-    let (Model { plan, core_count, min_group_count, .. }, counts) = (Model::new(map), RoleCounts::new(map));
+    let counts = RoleCounts::new(map);
+    let Model { plan, core_count, min_group_count, .. } = Model::new(map, counts.width);
     let offer_bytes = (min_group_count * core_count) as f64 * OFFER_BYTES_PER_CORE / PEAK_FACTOR;
     Load {
         requests_per_s: (plan.load.requests_per_s as f64 / counts.overcommit) as u64,
@@ -206,7 +233,8 @@ pub(crate) fn count_relays(levels: &[usize]) -> usize {
     levels.iter().sum::<usize>() * ZONE_COUNT
 }
 
-/// The levels of zone relays and of feed relays. `edge_count` machines are available for relays and gateways.
+/// The levels of zone relays and of feed relays. `proxy_count` proxies or caches are below the former, and `edge_count` machines
+/// are available for relays and for gateways that follow the log.
 fn plan_relays(
     [log_fan_out, feed_fan_out]: [usize; 2],
     follower_count: usize,
@@ -218,6 +246,12 @@ fn plan_relays(
         return Default::default();
     }
     let (proxy_count, edge_count) = (proxy_count.div_ceil(ZONE_COUNT), edge_count.div_ceil(ZONE_COUNT));
+    if proxy_count == 0 {
+        return [
+            Vec::new(),
+            list_levels(edge_count - edge_count / feed_fan_out, feed_fan_out, MAX_FEED_ROOT_COUNT),
+        ];
+    }
     if proxy_count + edge_count <= 1 + log_fan_out {
         return [vec![1], Vec::new()];
     }

@@ -7,6 +7,8 @@ use std::ops::{Add, Mul};
 
 use folkring_wire::map::{Load, REPLICA_COUNT};
 
+use crate::{CACHE_COPY_COUNT, Width};
+
 /// A third of each budget is kept in reserve, which absorbs a burst of this factor or the loss of one zone.
 pub(crate) const PEAK_FACTOR: f64 = 1.5;
 
@@ -29,6 +31,18 @@ const ENCODING_LOAD: f64 = 0.005;
 /// Above scale 1, the clients' messages grow in size rather than in number.
 const CLIENT_MESSAGES_PER_S: f64 = 16_000.0;
 const FEED_FRAMES_PER_S: f64 = 40.0;
+/// The candidates that proxies send to the leader or to one log server.
+const CANDIDATE_MEGABYTES_PER_S: f64 = 2.4;
+/// In cores: certifying the candidates and building their transactions.
+const CERTIFYING_LOAD: f64 = 0.03;
+/// In cores: extracting the keys of the bodies, and building and slicing their transactions.
+const LOG_SERVER_LOAD: f64 = 0.04;
+/// The lookups that one copy of the partitions receives, with its replies.
+const LOOKUP_MEGABYTES_PER_S: f64 = 3.0;
+/// In cores: answering those lookups.
+const LOOKUP_LOAD: f64 = 0.03;
+/// The lookups grow by this factor without the gateways' stale filters.
+const UNFILTERED_FACTOR: f64 = 1.3;
 
 /// Work per second. Packets and bytes count both directions and TCP acknowledgements.
 #[derive(Clone, Copy)]
@@ -90,12 +104,20 @@ impl Job {
 
     /// The budget that `node_count` nodes use together, in cores.
     pub fn sum_utilization(&self, node_count: usize) -> f64 {
-        (self.repeated * node_count as f64 + self.divided).get_utilization()
+        (self.repeated * node_count as f64 + self.divided * f64::from(node_count > 0)).get_utilization()
     }
+}
+
+/// The share of the log's bytes in one of `slice_count` slices. Half of those bytes are traders' writes. The others are loops,
+/// each of which has about six slots.
+fn compute_slice_share(slice_count: usize) -> f64 {
+    let share = 1.0 / slice_count as f64;
+    (share + 1.0 - (1.0 - share).powi(6)) / 2.0
 }
 
 /// The work of each job at the peak of one load.
 pub(crate) struct Costs {
+    pub width: Width,
     peak_scale: f64,
     feed_count: f64,
     ticks_per_s: f64,
@@ -109,6 +131,7 @@ impl Costs {
         // About what a one-core leader derives at this scale.
         let tick_ms = (5.0 + 1.1 * scale).min(25.0) * tick_factor;
         Self {
+            width: Width::INLINE,
             peak_scale: scale * PEAK_FACTOR,
             feed_count: load.feed_count as f64,
             ticks_per_s: 1_000.0 / tick_ms,
@@ -130,11 +153,21 @@ impl Costs {
         self.compute_tick_work(2) + self.compute_data_work(megabytes_per_s, processing_load)
     }
 
+    /// What a consumer of the stripes does in addition to one subscription.
+    fn compute_merge_work(&self) -> Work {
+        self.compute_tick_work(2 * self.width.stripe_count.saturating_sub(1))
+    }
+
+    fn get_lookup_factor(&self) -> f64 {
+        if self.width.write_gateways_follow_log { 1.0 } else { UNFILTERED_FACTOR }
+    }
+
     pub fn build_write_gateway(&self) -> Job {
         let client_packets = Work::from_packets(2.0 * self.client_messages_per_s);
         Job {
             repeated: self.compute_tick_work(3)
-                + self.compute_stream_work(GATEWAY_MEGABYTES_PER_S, FOLLOWING_LOAD),
+                + self.compute_stream_work(GATEWAY_MEGABYTES_PER_S, FOLLOWING_LOAD)
+                    * f64::from(self.width.write_gateways_follow_log),
             divided: client_packets + self.compute_data_work(19.0, 0.3),
         }
     }
@@ -149,31 +182,73 @@ impl Costs {
     }
 
     pub fn build_proxy(&self, write_gateway_count: usize) -> Job {
+        let Width { stripe_count, partition_count, .. } = self.width;
+        let mut repeated = self.compute_tick_work(2);
+        let mut divided = self.compute_data_work(9.6, 0.11);
+        if stripe_count > 0 {
+            repeated = repeated * REPLICA_COUNT as f64;
+            divided =
+                divided + self.compute_data_work(CANDIDATE_MEGABYTES_PER_S, 0.0) * (REPLICA_COUNT - 1) as f64;
+        }
+        if partition_count > 0 {
+            repeated = repeated + self.compute_tick_work(2 * CACHE_COPY_COUNT * partition_count);
+            divided = divided + self.compute_data_work(LOOKUP_MEGABYTES_PER_S, 0.0) * CACHE_COPY_COUNT as f64;
+        } else {
+            repeated = repeated + self.compute_stream_work(CACHE_MEGABYTES_PER_S, FOLLOWING_LOAD);
+        }
         Job {
-            repeated: self.compute_tick_work(2)
-                + self.compute_stream_work(CACHE_MEGABYTES_PER_S, FOLLOWING_LOAD),
-            divided: self.compute_tick_work(2 * write_gateway_count) + self.compute_data_work(9.6, 0.11),
+            repeated,
+            divided: self.compute_tick_work(2 * write_gateway_count) + divided * self.get_lookup_factor(),
+        }
+    }
+
+    /// One copy of all partitions. Every proxy asks each of them once per tick.
+    pub fn build_cache(&self, proxy_count: usize) -> Job {
+        let partition_count = self.width.partition_count.max(1);
+        let overlap = compute_slice_share(partition_count) * partition_count as f64;
+        Job {
+            repeated: self.compute_tick_work(2 + 2 * proxy_count) + self.compute_merge_work(),
+            divided: self.compute_data_work(CACHE_MEGABYTES_PER_S * overlap, FOLLOWING_LOAD)
+                + self.compute_data_work(LOOKUP_MEGABYTES_PER_S, LOOKUP_LOAD) * self.get_lookup_factor(),
+        }
+    }
+
+    /// The log servers of one zone. Each stores its bodies, and sends its part to every consumer of the zone. A sync counts
+    /// as four packets, and the messages to the peers and the sequencers as eight.
+    pub fn build_log_server(&self, proxy_count: usize, group_count: usize, root_count: usize) -> Job {
+        let partition_count = self.width.partition_count;
+        let cache_count = (partition_count * CACHE_COPY_COUNT).div_ceil(REPLICA_COUNT);
+        let megabytes_per_s = 2.0 * CANDIDATE_MEGABYTES_PER_S
+            + LOG_MEGABYTES_PER_S * compute_slice_share(group_count) * group_count as f64
+            + CACHE_MEGABYTES_PER_S
+                * (compute_slice_share(partition_count.max(1)) * cache_count as f64 + root_count as f64);
+        Job {
+            repeated: self.compute_tick_work(12 + 2 * (group_count + cache_count + root_count)),
+            divided: self.compute_tick_work(2 * proxy_count)
+                + self.compute_data_work(megabytes_per_s, LOG_SERVER_LOAD),
         }
     }
 
     /// The storage machines of one zone. A sync counts as four packets, and the replicas' wakeups as seven.
     pub fn build_storage(&self) -> Job {
-        Job { repeated: self.compute_tick_work(14), divided: self.compute_data_work(5.0, 0.27) }
+        Job {
+            repeated: self.compute_tick_work(14) + self.compute_merge_work(),
+            divided: self.compute_data_work(5.0, 0.27),
+        }
     }
 
     pub fn build_sequencer(&self, proxy_count: usize, group_count: usize) -> Job {
         let packets_per_tick = 2 * proxy_count + 3 * REPLICA_COUNT * group_count;
         Job {
             repeated: self.compute_stream_work(LOG_MEGABYTES_PER_S, 0.0) * 3.0,
-            divided: self.compute_tick_work(packets_per_tick) + self.compute_data_work(2.4, 0.03),
+            divided: self.compute_tick_work(packets_per_tick)
+                + self.compute_data_work(CANDIDATE_MEGABYTES_PER_S, CERTIFYING_LOAD),
         }
     }
 
     /// The fewest storage relays of one zone, by level, with which no source of slices exceeds `budget`.
     pub fn plan_storage_relays(&self, group_count: usize, budget: f64) -> Vec<usize> {
-        // Half of the log's bytes are traders' writes. The others are loops, each of which has about six slots.
-        let share = 1.0 / group_count as f64;
-        let slice_megabytes_per_s = LOG_MEGABYTES_PER_S / 2.0 * (share + 1.0 - (1.0 - share).powi(6));
+        let slice_megabytes_per_s = LOG_MEGABYTES_PER_S * compute_slice_share(group_count);
         let log = self.compute_stream_work(LOG_MEGABYTES_PER_S, 0.0);
         let relay = log
             + self.compute_stream_work(slice_megabytes_per_s, 0.0) * group_count as f64

@@ -11,12 +11,17 @@ mod links;
 mod parents;
 pub mod placement;
 mod storage_links;
+mod stripe_links;
+mod width;
 mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_book::SLOT_COUNT;
-use folkring_wire::map::{MachineAddress, MachineSpec, NodeSpec, Plan, REPLICA_COUNT};
+use folkring_wire::map::{
+    MAX_PARTITION_COUNT, MAX_STRIPE_COUNT, MachineAddress, MachineSpec, NodeSpec, Plan, REPLICA_COUNT,
+    ServiceState, WidePlan,
+};
 use folkring_wire::{ClusterMap, MachineId, NodeId, Role, ShardId};
 use thiserror::Error;
 
@@ -25,17 +30,21 @@ pub use self::jobs::{Fitness, assign_jobs};
 pub use self::links::{assign_links, transfer_links};
 use self::placement::{Placement, group_nodes_by_machine};
 pub use self::storage_links::collect_relayed_slots;
+pub use self::width::{CACHE_COPY_COUNT, Width};
 pub use self::zones::align_zones;
 
 pub const MAX_MACHINE_COUNT: usize = 2_000;
 pub const MAX_SHARD_COUNT: usize = 1_024;
 pub const MIN_VOTER_COUNT: usize = 3;
 const MAX_VOTER_COUNT: usize = 5;
+/// Each node takes one of its machine's ports, and there are twice as many caches while their ranges change.
+const MAX_WIDE_NODES_PER_MACHINE: usize = 24;
 
 #[derive(Clone, Debug, Default)]
 pub struct TopologyOptions {
     pub shard_count: Option<usize>,
     pub plan: Plan,
+    pub wide_plan: WidePlan,
     /// Indexed like the addresses. A machine without an entry has one core.
     pub core_counts: Vec<u16>,
 }
@@ -46,6 +55,14 @@ pub enum TopologyError {
     MachineCount(usize),
     #[error("shard count {0} is outside the range 1 to {MAX_SHARD_COUNT}")]
     ShardCount(usize),
+    #[error("stripe count {0} is outside the range 0 to {MAX_STRIPE_COUNT}")]
+    StripeCount(usize),
+    #[error("cache partition count {0} is outside the range 0 to {MAX_PARTITION_COUNT}")]
+    PartitionCount(usize),
+    #[error(
+        "the stripes and cache partitions need {0} nodes, and {1} machines run at most {MAX_WIDE_NODES_PER_MACHINE} each"
+    )]
+    TooManyWideNodes(usize, usize),
     #[error(
         "{0} machines are too few for the requested storage groups, proxies and write gateways, or a failure domain is too small"
     )]
@@ -84,6 +101,7 @@ pub fn plan_cluster(
     if let Some(shard_count) = options.shard_count.filter(|count| !(1..=MAX_SHARD_COUNT).contains(count)) {
         return Err(TopologyError::ShardCount(shard_count));
     }
+    check_wide_plan(options.wide_plan, machine_count)?;
     let zones = assign_zones(&addresses);
     let machines = addresses.into_iter().zip(zones).map(|(address, zone)| MachineSpec { address, zone });
     let mut map = ClusterMap {
@@ -92,7 +110,7 @@ pub fn plan_cluster(
         next_node_id: NodeId(1),
         ..ClusterMap::default()
     };
-    map.extension.layout.plan = options.plan;
+    (map.extension.layout.plan, map.extension.wide.plan) = (options.plan, options.wide_plan);
     (0..).zip(&options.core_counts).for_each(|(index, &count)| map.set_core_count(MachineId(index), count));
     let counts =
         place_nodes(&mut map, options.shard_count).ok_or(TopologyError::TooFewMachines(machine_count))?;
@@ -101,6 +119,22 @@ pub fn plan_cluster(
     assign_jobs(&mut map, &counts, |_| Fitness::default());
     assign_links(&mut map);
     Ok(map)
+}
+
+pub fn check_wide_plan(plan: WidePlan, machine_count: usize) -> Result<(), TopologyError> {
+    let [stripe_count, partition_count] =
+        [plan.stripe_count, plan.cache_partition_count].map(Option::unwrap_or_default);
+    if stripe_count > MAX_STRIPE_COUNT {
+        return Err(TopologyError::StripeCount(stripe_count));
+    }
+    if partition_count > MAX_PARTITION_COUNT {
+        return Err(TopologyError::PartitionCount(partition_count));
+    }
+    let node_count = Width { stripe_count, partition_count, ..Width::INLINE }.count_nodes();
+    if node_count > machine_count * MAX_WIDE_NODES_PER_MACHINE {
+        return Err(TopologyError::TooManyWideNodes(node_count, machine_count));
+    }
+    Ok(())
 }
 
 /// Packs whole failure domains into three zones of similar size. With fewer than three domains, no placement
@@ -133,6 +167,10 @@ fn place_nodes(map: &mut ClusterMap, shard_count: Option<usize>) -> Option<RoleC
     for _ in 0..voter_count {
         placement.add_node(placement.select_host(Role::Sequencer, None)?, Role::Sequencer);
     }
+    let width = placement.counts.width;
+    for _ in 0..width.stripe_count {
+        placement.add_stripe(ServiceState::Open)?;
+    }
     let group_count = placement.counts.storage_group_count;
     let shard_count =
         shard_count.unwrap_or((group_count * placement.counts.shards_per_group).min(MAX_SHARD_COUNT));
@@ -141,12 +179,15 @@ fn place_nodes(map: &mut ClusterMap, shard_count: Option<usize>) -> Option<RoleC
         let group_shard_count = (group_index + 1) * shard_count / group_count - placement.map.shards.len();
         placement.add_storage_group(group_shard_count, |_| true)?;
     }
+    placement.add_partitions(width.partition_count, ServiceState::Open)?;
     for (role, count) in placement.list_stateless_counts() {
         for _ in 0..count {
             placement.add_node(placement.select_host(role, None)?, role);
         }
     }
     let counts = placement.counts;
+    map.extension.wide.striped_zone_count = if width.stripe_count > 0 { REPLICA_COUNT } else { 0 };
+    map.extension.wide.write_gateways_follow_log = width.write_gateways_follow_log;
     for (machine_id, node_ids) in group_nodes_by_machine(map) {
         if node_ids.is_empty() || counts.sharing == Sharing::Full {
             add_node(map, machine_id, Role::Gateway);

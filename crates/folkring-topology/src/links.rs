@@ -8,26 +8,33 @@
 //! ```
 //!
 //! Each kind of relay forms as many levels as its fan-out needs. Without relays of a kind, the nodes below them follow
-//! the level above. No link leads to a joining node.
+//! the level above. No link leads to a joining node. Caches are on the level of the proxies, and `stripe_links` then puts the
+//! log servers at the top.
 
 use std::collections::BTreeMap;
 
 use folkring_wire::map::{LogSource, NodeSpec, REPLICA_COUNT, RelayTier};
 use folkring_wire::{ClusterMap, NodeId, Role};
 
-use crate::RoleCounts;
 use crate::parents::ParentLists;
 use crate::storage_links::assign_storage_links;
+use crate::stripe_links::assign_stripe_links;
+use crate::{RoleCounts, Width};
 
 /// The follower that feeds no zone's storage.
 pub(crate) const SPARE_RANK: usize = REPLICA_COUNT;
 
 /// Rewrites `log_sources`, `request_targets` and `validation_relay` of every node.
 pub fn assign_links(map: &mut ClusterMap) {
-    let counts = RoleCounts::new(map);
+    let counts = RoleCounts::with_width(map, Width::from_map(map));
     let mut zone_levels = divide_into_levels(map, RelayTier::Zone, &counts.zone_relay_levels);
     let mut feed_levels = divide_into_levels(map, RelayTier::Feed, &counts.feed_relay_levels);
-    feed_levels.push(map.list_nodes(Role::Gateway).collect());
+    // The nodes that do not follow the log are divided separately, so that each relay has equally many that do.
+    let [(gateways, idle_gateways), (mut proxies, idle_proxies)] = [Role::Gateway, Role::Proxy]
+        .map(|role| map.list_nodes(role).partition::<Vec<_>, _>(|&node_id| map.does_follow_log(node_id)));
+    feed_levels.push(gateways);
+    let caches = map.nodes.iter().filter(|(_, spec)| matches!(spec.role, Role::Cache(_)));
+    proxies.extend(caches.map(|(&node_id, _)| node_id));
     let mut storage_levels = Vec::<Vec<_>>::new();
     for level in divide_into_levels(map, RelayTier::StorageGroup, &counts.storage_relay_levels) {
         let mut parents = storage_levels.last().cloned().unwrap_or_default();
@@ -36,7 +43,7 @@ pub fn assign_links(map: &mut ClusterMap) {
     }
     // A proxy's cache needs more than the projection that feed relays hold. If the proxies alone need several levels, the
     // feed relays branch off below the first, which keeps their tree shallow.
-    zone_levels.push(map.list_nodes(Role::Proxy).collect());
+    zone_levels.push(proxies);
     let branch_index = (zone_levels.len() - 1).min(if feed_levels.len() > 1 { 1 } else { usize::MAX });
     zone_levels[branch_index].extend(feed_levels.remove(0));
     let (mut parents, mut feed_parents) = (storage_levels.first().cloned().unwrap_or_default(), Vec::new());
@@ -51,8 +58,13 @@ pub fn assign_links(map: &mut ClusterMap) {
             });
         }
     }
-    feed_levels.into_iter().for_each(|level| link_level(map, level, &mut feed_parents));
+    link_level(map, idle_proxies, &mut parents);
+    feed_levels
+        .into_iter()
+        .chain([idle_gateways])
+        .for_each(|level| link_level(map, level, &mut feed_parents));
     assign_storage_links(map, &storage_levels);
+    assign_stripe_links(map);
     assign_request_targets(map);
 }
 
@@ -138,7 +150,7 @@ fn link_level(map: &mut ClusterMap, children: Vec<NodeId>, parents: &mut Vec<Nod
 }
 
 /// The sources of a node without relays above it. The leader has the least spare CPU, so it is the last resort.
-fn list_top_sources(map: &ClusterMap, node_id: NodeId, level_relays: &[NodeId]) -> Vec<LogSource> {
+pub(crate) fn list_top_sources(map: &ClusterMap, node_id: NodeId, level_relays: &[NodeId]) -> Vec<LogSource> {
     let spec = &map.nodes[&node_id];
     let zone_rank = usize::from(map.machines[&spec.machine_id].zone);
     let has_spare = list_serving_nodes(map, Role::Sequencer).len() > SPARE_RANK + 1;

@@ -4,11 +4,14 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use folkring_wire::map::{REPLICA_COUNT, RelayTier, ShardSpec};
+use folkring_book::{SLOT_COUNT, Slot};
+use folkring_wire::map::{
+    MAX_STRIPE_COUNT, PartitionSpec, REPLICA_COUNT, RelayTier, ServiceState, ShardSpec, StripeId, StripeSpec,
+};
 use folkring_wire::{ClusterMap, MachineId, NodeId, Role, ShardId};
 
-use crate::add_node;
 use crate::capacity::{RoleCounts, Sharing, count_relays};
+use crate::{CACHE_COPY_COUNT, add_node};
 
 pub fn group_nodes_by_machine(map: &ClusterMap) -> BTreeMap<MachineId, Vec<NodeId>> {
     let mut groups: BTreeMap<_, _> =
@@ -128,6 +131,14 @@ impl<'a> Placement<'a> {
         let vacates_source =
             source.and_then(|source| self.hosts.get(&source)).is_some_and(|roles| roles.len() == 1);
         let rank_host = self.build_ranking(vacates_source);
+        // Two copies leave one zone out, which must not be the same one for every partition.
+        let mut cache_counts = [0; REPLICA_COUNT];
+        let caches = self
+            .map
+            .nodes
+            .values()
+            .filter(|spec| matches!((role, spec.role), (Role::Cache(_), Role::Cache(_))));
+        caches.for_each(|spec| cache_counts[self.get_zone_index(spec.machine_id)] += 1);
         let host = candidates.min_by_key(|&(&host, roles)| {
             let zone_index = self.get_zone_index(host);
             let changes_zone = source.is_some_and(|source| self.get_zone_index(source) != zone_index);
@@ -135,6 +146,7 @@ impl<'a> Placement<'a> {
                 roles.contains(&role),
                 peer_counts[zone_index],
                 changes_zone,
+                cache_counts[zone_index],
                 Some(host) != sibling_host,
                 rank_host(host, roles),
             )
@@ -155,6 +167,36 @@ impl<'a> Placement<'a> {
     pub fn add_joining_node(&mut self, host: MachineId, role: Role, predecessor: Option<NodeId>) {
         let node_id = self.add_node(host, role);
         self.map.joining_nodes.insert(node_id, predecessor);
+    }
+
+    /// Adds `N` nodes of `role` on different machines, in different zones where possible. With too few hosts, it adds none.
+    fn add_peers<const N: usize>(&mut self, role: Role) -> Option<[NodeId; N]> {
+        (self.hosts.len() >= N).then(|| {
+            std::array::from_fn(|_| {
+                self.add_node(self.select_host(role, None).expect("a host lacks the new role"), role)
+            })
+        })
+    }
+
+    pub fn add_stripe(&mut self, state: ServiceState) -> Option<()> {
+        let mut stripe_ids = (0..MAX_STRIPE_COUNT as u8).map(StripeId);
+        let stripe_id = stripe_ids.find(|stripe_id| !self.map.wide().stripes.contains_key(stripe_id))?;
+        let servers = self.add_peers(Role::LogServer(stripe_id))?;
+        self.map.extension.wide.stripes.insert(stripe_id, StripeSpec { state, servers });
+        Some(())
+    }
+
+    /// Adds `count` partitions that divide the slots evenly, or none.
+    pub fn add_partitions(&mut self, count: usize, state: ServiceState) -> Option<()> {
+        for index in 0..count {
+            let partition_id = self.map.wide().next_partition_id;
+            self.add_peers::<CACHE_COPY_COUNT>(Role::Cache(partition_id))?;
+            let [start, end] = [index, index + 1].map(|index| Slot((index * SLOT_COUNT / count) as u16));
+            let wide = &mut self.map.extension.wide;
+            wide.partitions.insert(partition_id, PartitionSpec { state, slots: start..end });
+            wide.next_partition_id.0 += 1;
+        }
+        Some(())
     }
 
     /// Adds a machine log and `shard_count` new shards, without slots, on the best machine of each zone that has no shards

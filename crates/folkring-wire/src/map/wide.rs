@@ -54,6 +54,7 @@ pub struct PartitionSpec {
 pub struct WidePlan {
     pub stripe_count: Option<usize>,
     pub cache_partition_count: Option<usize>,
+    pub write_gateways_follow_log: Option<bool>,
     /// The mean number of wants of an open offer, if it is above 1.
     pub want_count: Option<usize>,
 }
@@ -62,6 +63,8 @@ pub struct WidePlan {
 pub struct WideLayout {
     pub plan: WidePlan,
     pub stripes: BTreeMap<StripeId, StripeSpec>,
+    /// The consumers in this many zones, from zone 0, follow the stripes. A stripe is open only while those of all zones do.
+    pub striped_zone_count: usize,
     /// The partitions of each state cover every slot once, or there are none of that state.
     pub partitions: BTreeMap<PartitionId, PartitionSpec>,
     pub next_partition_id: PartitionId,
@@ -74,6 +77,7 @@ impl Default for WideLayout {
         Self {
             plan: WidePlan::default(),
             stripes: BTreeMap::new(),
+            striped_zone_count: 0,
             partitions: BTreeMap::new(),
             next_partition_id: PartitionId(0),
             write_gateways_follow_log: true,

@@ -11,6 +11,7 @@ use folkring_deployment::local::{
 };
 use folkring_node::run_outside_reserved_cores;
 
+use super::cluster::WidthOptions;
 use crate::globals::Globals;
 
 #[derive(clap::Args)]
@@ -56,6 +57,8 @@ pub struct Arguments {
     /// Override a setting of the temporary cluster
     #[arg(long = "set", value_name = "NAME=VALUE", help_heading = "Temporary cluster")]
     settings: Vec<String>,
+    #[command(flatten, next_help_heading = "Temporary cluster")]
+    width: WidthOptions,
 }
 
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
@@ -63,8 +66,11 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let Arguments { find_max_scale, machines, shards, ref settings, .. } = arguments;
     anyhow::ensure!(
         !globals.is_cluster_named()
-            || !(find_max_scale || machines.or(shards).is_some() || !settings.is_empty()),
-        "--find-max-scale, --machines, --shards and --set need a temporary cluster; omit --directory and --endpoint"
+            || !(find_max_scale
+                || machines.or(shards).is_some()
+                || !settings.is_empty()
+                || arguments.width.build_plan() != Default::default()),
+        "--find-max-scale, --machines, --shards, --stripes, --cache-partitions and --set need a temporary cluster; omit --directory and --endpoint"
     );
     anyhow::ensure!(
         arguments.fault_socket.is_none() || globals.directory.is_some(),
@@ -121,6 +127,7 @@ fn run_on_cluster(
         let cluster = LocalCluster::start_temporary(&LocalClusterOptions {
             machine_count: arguments.machines.unwrap_or(DEFAULT_MACHINE_COUNT),
             shard_count: arguments.shards.unwrap_or(DEFAULT_SHARD_COUNT),
+            wide_plan: arguments.width.build_plan(),
             settings: arguments.settings.clone(),
             fault_injection: has_faults,
             ..LocalClusterOptions::default()

@@ -64,6 +64,7 @@ fn plan_map(arguments: &Arguments) -> Result<ClusterMap> {
             shard_count: arguments.shard_count.or(is_local
                 .then(|| folkring_deployment::local::LocalClusterOptions::default().shard_count as usize)),
             plan: arguments.plan.build_plan(),
+            wide_plan: arguments.plan.build_wide_plan(),
             core_counts,
         };
     let map = ClusterMap { is_local, ..plan_cluster(addresses, &options)? };

@@ -29,7 +29,7 @@ pub fn start_custom_cluster(machine_count: u32, settings: &[&str]) -> LocalClust
         shard_count: 2,
         settings: SETTINGS.iter().chain(settings).map(ToString::to_string).collect(),
         fault_injection: true,
-        archive: None,
+        ..LocalClusterOptions::default()
     };
     let cluster = LocalCluster::start_temporary(&options).unwrap();
     wait_until_healthy(cluster.directory());

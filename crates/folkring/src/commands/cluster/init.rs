@@ -8,11 +8,11 @@ use folkring_deployment::{DEFAULT_BASE_PORT, check_addresses, parse_host_list};
 use folkring_host::bundle::ClusterConfig;
 use folkring_host::files::read_text;
 use folkring_topology::{TopologyOptions, estimate_capacity, plan_cluster};
-use folkring_wire::map::{Load, MachineAddress, Plan};
+use folkring_wire::map::{Load, MachineAddress, Plan, WidePlan};
 use serde_json::json;
 
-use super::ArchiveOption;
 use super::status::{count_values, format_endpoints, format_role_summary, format_roles};
+use super::{ArchiveOption, WidthOptions};
 use crate::globals::Globals;
 
 #[derive(clap::Args)]
@@ -79,6 +79,10 @@ pub struct PlanOptions {
     #[arg(long = "feeds", value_name = "N", default_value_t = Load::SCALE_ONE.feed_count)]
     #[arg(value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     feed_count: u64,
+    /// The expected mean number of wants of an open offer
+    #[arg(long = "wants", value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=folkring_book::limits::MAX_WANT_COUNT as i64))]
+    want_count: u16,
     /// The number of groups of three storage machines [default: derived from the load]
     #[arg(long = "storage-groups", value_name = "N")]
     storage_group_count: Option<u8>,
@@ -88,9 +92,18 @@ pub struct PlanOptions {
     /// The number of gateways to which clients send writes [default: derived from the load]
     #[arg(long = "write-gateways", value_name = "N")]
     write_gateway_count: Option<NonZeroU16>,
+    #[command(flatten)]
+    width: WidthOptions,
 }
 
 impl PlanOptions {
+    pub fn build_wide_plan(&self) -> WidePlan {
+        WidePlan {
+            want_count: (self.want_count > 1).then_some(self.want_count.into()),
+            ..self.width.build_plan()
+        }
+    }
+
     pub fn build_plan(&self) -> Plan {
         let Self { requests_per_s, open_offer_count, feed_count, .. } = *self;
         Plan {
@@ -107,6 +120,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let options = TopologyOptions {
         shard_count: arguments.shard_count,
         plan: arguments.plan.build_plan(),
+        wide_plan: arguments.plan.build_wide_plan(),
         core_counts,
     };
     let map = plan_cluster(addresses, &options)?;

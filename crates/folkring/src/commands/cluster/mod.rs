@@ -7,11 +7,13 @@ mod maintenance;
 mod start;
 mod status;
 mod surviving_disks;
+mod width;
 
 use anyhow::Result;
 
 pub use self::archive_option::ArchiveOption;
 pub use self::init::{HostOptions, PlanOptions};
+pub use self::width::WidthOptions;
 use crate::globals::Globals;
 
 #[derive(clap::Args)]

@@ -4,10 +4,11 @@ use anyhow::{Result, ensure};
 use folkring_deployment::local::{
     DEFAULT_MACHINE_COUNT, DEFAULT_SHARD_COUNT, LocalCluster, LocalClusterOptions,
 };
+use folkring_topology::RoleCounts;
 use serde_json::json;
 
-use super::ArchiveOption;
 use super::status::print_status;
+use super::{ArchiveOption, WidthOptions};
 use crate::display::create_progress_bar;
 use crate::globals::Globals;
 
@@ -19,6 +20,8 @@ pub struct Arguments {
     /// The number of shards of a new cluster [default: 8]
     #[arg(long = "shards", value_name = "N")]
     shard_count: Option<u32>,
+    #[command(flatten)]
+    width: WidthOptions,
     /// Override a setting for nodes that start from now on
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
@@ -31,14 +34,18 @@ pub struct Arguments {
 
 pub fn start_cluster(arguments: Arguments, globals: &Globals) -> Result<()> {
     let directory = globals.require_cluster_directory()?;
+    let wide_plan = arguments.width.build_plan();
     if let Ok(map) = directory.read_map() {
+        let width = RoleCounts::new(&map).width;
         let counts = [
-            ("machines", arguments.machine_count, map.machines.len()),
-            ("shards", arguments.shard_count, map.shards.len()),
+            ("machines", arguments.machine_count.map(|count| count as usize), map.machines.len()),
+            ("shards", arguments.shard_count.map(|count| count as usize), map.shards.len()),
+            ("stripes", wide_plan.stripe_count, width.stripe_count),
+            ("cache-partitions", wide_plan.cache_partition_count, width.partition_count),
         ];
         for (name, requested, actual) in counts {
             ensure!(
-                requested.is_none_or(|requested| requested as usize == actual),
+                requested.is_none_or(|requested| requested == actual),
                 "the cluster in {} has {actual} {name}; omit --{name}, or use another --directory",
                 directory.path().display()
             );
@@ -49,6 +56,7 @@ pub fn start_cluster(arguments: Arguments, globals: &Globals) -> Result<()> {
     let options = LocalClusterOptions {
         machine_count: arguments.machine_count.unwrap_or(DEFAULT_MACHINE_COUNT),
         shard_count: arguments.shard_count.unwrap_or(DEFAULT_SHARD_COUNT),
+        wide_plan,
         settings: arguments.settings,
         archive: arguments.archive.resolve_location_for(&config, true)?,
         fault_injection: arguments.fault_injection,

@@ -1,0 +1,116 @@
+//! The placement and the links of stripes and cache partitions.
+
+use std::collections::BTreeSet;
+
+use folkring_book::{SLOT_COUNT, Slot};
+use folkring_topology::{TopologyError, TopologyOptions, assign_links, plan_cluster};
+use folkring_wire::map::{Load, LogSource, Plan, WidePlan};
+use folkring_wire::{ClusterMap, NodeId, Role};
+
+fn plan_with(machine_count: usize, scale: u64, wide_plan: WidePlan) -> Result<ClusterMap, TopologyError> {
+    let plan = Plan { load: Load::from_scale(scale), ..Plan::default() };
+    plan_cluster(
+        vec![Default::default(); machine_count],
+        &TopologyOptions { plan, wide_plan, ..Default::default() },
+    )
+}
+
+fn fix_counts(stripe_count: usize, partition_count: usize) -> WidePlan {
+    WidePlan {
+        stripe_count: Some(stripe_count),
+        cache_partition_count: Some(partition_count),
+        ..WidePlan::default()
+    }
+}
+
+fn visit_layouts(visit: impl Fn(&ClusterMap, &str)) {
+    for machine_count in [3, 4, 6, 9, 15, 30, 50, 100, 300] {
+        for (scale, stripe_count, partition_count) in
+            [(1, 2, 0), (1, 0, 3), (1, 1, 1), (10, 4, 5), (10, 0, 4), (10, 3, 0)]
+        {
+            for follows_log in [true, false] {
+                let plan = WidePlan {
+                    write_gateways_follow_log: Some(follows_log),
+                    ..fix_counts(stripe_count, partition_count)
+                };
+                let map = plan_with(machine_count, scale, plan).unwrap();
+                assert_eq!(
+                    [map.wide().stripes.len(), map.wide().partitions.len()],
+                    [stripe_count, partition_count]
+                );
+                visit(&map, &format!("{machine_count} machines at scale {scale} with {plan:?}"));
+            }
+        }
+    }
+}
+
+fn count_zones(map: &ClusterMap, node_ids: &[NodeId]) -> usize {
+    BTreeSet::from_iter(node_ids.iter().map(|&node_id| map.get_zone(node_id))).len()
+}
+
+#[test]
+fn stripes_and_partitions_span_zones_and_cover_every_slot() {
+    visit_layouts(|map, label| {
+        assert!(map.wide().stripes.values().all(|spec| count_zones(map, &spec.servers) == 3), "{label}");
+        let mut cache_counts = [0; 3];
+        for &partition_id in map.wide().partitions.keys() {
+            let caches = map.list_caches(NodeId(1), partition_id);
+            assert_eq!(count_zones(map, &caches), 2, "{label}");
+            caches.iter().for_each(|&cache| cache_counts[usize::from(map.get_zone(cache).unwrap())] += 1);
+        }
+        assert!(
+            cache_counts.iter().all(|count| cache_counts.iter().all(|other| *count <= other + 1)),
+            "{label}"
+        );
+        let covered_count = (0..SLOT_COUNT as u16).filter_map(|slot| map.find_partition(Slot(slot))).count();
+        assert_eq!(covered_count, if map.wide().partitions.is_empty() { 0 } else { SLOT_COUNT }, "{label}");
+    });
+}
+
+#[test]
+fn only_log_servers_subscribe_to_the_sequencers_of_a_striped_cluster() {
+    visit_layouts(|map, label| {
+        let mut relinked = map.clone();
+        assign_links(&mut relinked);
+        assert!(relinked == *map, "{label}");
+        if map.wide().stripes.is_empty() {
+            return;
+        }
+        assert_eq!(map.list_nodes(Role::STORAGE_RELAY).count(), 0, "{label}");
+        for (&node_id, spec) in map.nodes.iter().filter(|(_, spec)| spec.role != Role::Sequencer) {
+            let relays = Vec::from_iter(spec.log_sources.iter().filter_map(|source| source.as_relay()));
+            if let Role::LogServer(_) = spec.role {
+                assert!(
+                    relays.is_empty() && matches!(spec.log_sources[0], LogSource::Follower(_)),
+                    "{label}"
+                );
+                continue;
+            }
+            assert!(relays.len() >= 2 && relays.len() == spec.log_sources.len(), "{label}: {spec:?}");
+            let stripe_id = map.get_stripe_of(relays[0]);
+            assert!(relays.iter().all(|&relay| map.get_stripe_of(relay) == stripe_id), "{label}");
+            assert!(
+                stripe_id.is_some() || !matches!(spec.role, Role::MachineLog | Role::Cache(_)),
+                "{label}"
+            );
+            assert!(stripe_id.is_none() || map.get_zone(relays[0]) == map.get_zone(node_id), "{label}");
+        }
+    });
+}
+
+#[test]
+fn no_cache_or_proxy_is_below_a_feed_relay() {
+    visit_layouts(|map, label| {
+        for spec in map.nodes.values().filter(|spec| matches!(spec.role, Role::Cache(_) | Role::Proxy)) {
+            let mut relays = spec.log_sources.iter().filter_map(|source| source.as_relay());
+            assert!(relays.all(|relay| !map.nodes[&relay].role.is_feed_relay()), "{label}");
+        }
+    });
+}
+
+#[test]
+fn counts_beyond_the_limits_are_refused() {
+    assert_eq!(plan_with(100, 1, fix_counts(65, 0)), Err(TopologyError::StripeCount(65)));
+    assert_eq!(plan_with(100, 1, fix_counts(0, 257)), Err(TopologyError::PartitionCount(257)));
+    assert_eq!(plan_with(3, 1, fix_counts(20, 10)), Err(TopologyError::TooManyWideNodes(80, 3)));
+}
