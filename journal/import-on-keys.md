@@ -48,7 +48,24 @@ A small `offer_id` was the earlier override. It had to go, because a file that n
 
 Of 163 generated variants of three samples, with text, numbers and dates as references, 84 gave the clean result and 3 more only listed an extra column. 56 gave an error with its cause,
 and 20 differed because the text or the rows did. Reading those 20 showed two further kinds of doubling, which are now errors: a NUL after a reference, and `nan` for `NA`.
-The result of a formula, terminal colour codes and markup in a reference are still taken for new references.
+Terminal colour codes and markup in a reference are still taken for new references. No spreadsheet adds them.
+
+### Values that no reading computes
+
+The tester's `1 1/2`, `12:30` and `+1-555-100` still doubled their offers. More readings would have needed a spreadsheet's evaluator, and left the next spelling open.
+
+| Option | Result |
+|---|---|
+| Refuse a new row that has the terms of an omitted offer | Refuses a second copy of an article in the next file, and misses the row whose price was the reason to open the spreadsheet. |
+| Refuse any number beside any omitted reference without letters | Refuses a catalogue that drops `1-2` and adds `9`. |
+| Compare kinds of values instead of values (chosen) | An omitted formula can have become anything, arithmetic any number, and any other numeric text or time a number with a fraction or a sign. |
+
+A rounded `member_id` with fewer than four zeros is decided by the cluster: the import lists the up to 1,500 members for which it can stand, and looks for the row's offer.
+The first import of a file that is already rounded cannot be told from a right one.
+
+The exported row of an unkeyed offer that the retention has removed equals a row of another cluster's export. An id of the cluster in each row would tell them apart, but earlier
+exports have none. So that row is an error, once the cluster has removed offers and only if its id is possible there. Most exports have no `offer_id`,
+which I noticed only when the test failed. Such a row is identical to a new one, and the cluster was configured to forget the offer, so the manual states that as a limit.
 
 ## Speed
 

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::SystemTime;
 
-use folkring_book::{Offer, OfferId, OfferStatus, UnixMillis};
+use folkring_book::{Offer, OfferId, OfferStatus, OfferTerms, UnixMillis};
 use folkring_client::v1::{self, Outcome, PutResult, Reason};
 use folkring_client::{Client, Operation};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -61,6 +61,9 @@ impl Import {
             return Err(Column::Quantity.build_error(row_number, cause));
         }
         let known = KnownOffers::download(client, &file).await?;
+        if !file.format.has_exact_references {
+            file.long_ids.check_neighbors(client).await?;
+        }
         let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let (imported_offers, plan) = Default::default();
         let mut import =
@@ -90,14 +93,20 @@ impl Import {
     async fn compare_offers(&mut self, client: &Client) -> Result<()> {
         let (mut plan, mut imported_offers, mut is_uncertain) =
             (ImportPlan::default(), FxHashMap::default(), false);
+        let revision = match self.known.is_incomplete && !self.file.format.has_exact_references {
+            true => Some(client.get_revision().await?),
+            false => None,
+        };
         for (index, steps) in self.list_batches().enumerate() {
             let mut steps = steps?;
             let new_steps =
                 steps.iter().filter(|step| step.is_uncertain && matches!(step.action, Action::Create));
             let reads = stream::iter(new_steps).map(async |Step { row, .. }| {
-                find_unkeyed_import(client, row)
-                    .await
-                    .map(|found| found.map(|offer_id| (row.number, offer_id)))
+                let found = find_unkeyed_import(client, row).await?;
+                if let Some(revision) = revision.filter(|_| found.is_none()) {
+                    check_removed_offer(client, row, revision).await?;
+                }
+                Ok::<_, Error>(found.map(|offer_id| (row.number, offer_id)))
             });
             let found: Vec<_> = reads.buffer_unordered(MAX_PENDING_STEP_COUNT).try_collect().await?;
             if found.iter().any(Option::is_some) {
@@ -271,6 +280,21 @@ async fn find_unkeyed_import(client: &Client, Row { terms, .. }: &Row) -> Result
         .await?
         .is_none()
         .then_some(offer_id))
+}
+
+/// Nothing remains of a closed offer without a key after `fill_retention_ms`, so its exported row looks like another cluster's.
+async fn check_removed_offer(client: &Client, row: &Row, revision: u64) -> Result<()> {
+    let (offer_id, OfferTerms { member_id, client_reference, .. }) = (OfferId(row.offer_id), &row.terms);
+    let is_possible_id =
+        (1..=revision).contains(&offer_id.post_revision().0) && offer_id.slot() == member_id.slot();
+    if !is_possible_id || client.get_offer_by_key(member_id.0, client_reference).await?.is_some() {
+        return Ok(());
+    }
+    let cause = format!(
+        "offer {offer_id} may have closed in this cluster before fill_retention_ms removed it; delete the row if so, or \
+         pass --exact-references to post it, as for an export of another cluster"
+    );
+    Err(Column::OfferId.build_error(row.number, cause))
 }
 
 async fn write_preceding_operations(client: &Client, steps: &[Step]) -> Result<()> {

@@ -18,7 +18,7 @@ const MAX_LISTED_MEMBER_COUNT: usize = 256;
 /// Each range is a snapshot of its own, so the download can outlast a revision. A member's offers are in one slot.
 const SLOTS_PER_RANGE: u32 = 32;
 const CONCURRENT_READ_COUNT: usize = 4;
-const CONCURRENT_LISTING_COUNT: usize = 16;
+pub(crate) const CONCURRENT_LISTING_COUNT: usize = 16;
 
 /// An offer of the cluster, open or closed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -164,7 +164,7 @@ fn build_listing_request(member_id: MemberId, status: &str) -> v1::ListMemberOff
     }
 }
 
-async fn read_listing(
+pub(crate) async fn read_listing(
     client: &Client,
     member_id: MemberId,
     status: &str,

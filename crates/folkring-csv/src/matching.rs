@@ -12,7 +12,7 @@ use crate::header::Column;
 use crate::known_offers::{KnownOffer, format_unkeyed_reference};
 use crate::offer_file::build_spelling_error;
 use crate::reader::Row;
-use crate::spelling::SpellingIndex;
+use crate::spelling::{Expression, SpellingIndex};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Match<'a> {
@@ -188,11 +188,12 @@ fn check_spellings(rows: &[Row], matches: &[Match], omitted_offers: &[&KnownOffe
     };
     let rows = Vec::from_iter(rows.iter().zip(matches).filter(would_write));
     let goods = FxHashSet::from_iter(rows.iter().map(|(row, _)| row.terms.give_good));
-    let mut index = SpellingIndex::new();
+    let (mut index, mut expressions) = (SpellingIndex::new(), FxHashMap::default());
     for &offer in omitted_offers.iter().filter(|offer| goods.contains(&offer.terms.give_good)) {
         let reference =
             split_duplicate_reference(&offer.offer_ref).map_or(&*offer.offer_ref, |(base, _)| base);
         index.insert(offer.terms.give_good.0, reference, offer);
+        expressions.extend(Expression::parse(reference).map(|kind| ((offer.terms.give_good, kind), offer)));
     }
     for (row, &found) in rows {
         let mut similar_offers = index.list_similar(row.terms.give_good.0, &row.terms.client_reference);
@@ -202,6 +203,18 @@ fn check_spellings(rows: &[Row], matches: &[Match], omitted_offers: &[&KnownOffe
                 row,
                 &format!("{:?} of {status} offer {}", offer.offer_ref, offer.offer_id),
             ));
+        }
+        if found == Match::Absent
+            && !expressions.is_empty()
+            && let Some(offer) = Expression::list_sources(&row.terms.client_reference)
+                .find_map(|kind| expressions.get(&(row.terms.give_good, kind)))
+        {
+            let cause = format!(
+                "{:?} may be the value that a spreadsheet has computed from {:?} of offer {}, which the file omits; if they \
+                 are one offer, format the column as text and copy that spelling, or else pass --exact-references",
+                row.terms.client_reference, offer.offer_ref, offer.offer_id
+            );
+            return Err(Column::OfferRef.build_error(row.number, cause));
         }
     }
     Ok(())

@@ -22,6 +22,7 @@ pub struct OfferFile {
     pub(crate) first_zero_quantity_row: Option<u64>,
     pub(crate) header: Header,
     pub(crate) format: FileFormat,
+    pub(crate) long_ids: LongMemberIds,
 }
 
 /// What makes rows one offer's alternatives, and the member that they must then share.
@@ -40,7 +41,7 @@ impl OfferFile {
         let add_row = |row: Row| {
             let Row { number, offer_id, terms: OfferTerms { member_id, quantity, .. }, .. } = row;
             first_zero_quantity_row = first_zero_quantity_row.or((quantity == 0).then_some(number));
-            long_ids.add_id(member_id, number);
+            long_ids.add_row(&row);
             rows.push(member_id, &row)?;
             let identity = RowIdentity { number, offer_ref: row.terms.client_reference, offer_id, member_id };
             Ok(identities.push(&identity.offer_ref, &identity)?)
@@ -54,7 +55,7 @@ impl OfferFile {
         })
         .collect::<Result<()>>()?;
         drop(identities);
-        let file = Self { rows, offer_count: 0, first_zero_quantity_row, header, format };
+        let file = Self { rows, offer_count: 0, first_zero_quantity_row, header, format, long_ids };
         let count_offers = |index| {
             let offers = file.read_batch(index)?;
             if !format.has_exact_references {

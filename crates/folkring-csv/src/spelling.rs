@@ -51,6 +51,46 @@ pub(crate) fn normalize_reference(reference: &str) -> CompactString {
     parse_number(&text).next().map_or(text, |number| number.format_reading())
 }
 
+/// How a spreadsheet can evaluate a reference whose value no reading computes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Expression {
+    /// `1 1/2` or `12:30`, which becomes a number with a fraction or a sign.
+    Fraction,
+    /// `+1-555-100`, which becomes any number.
+    Arithmetic,
+    /// `=A1`, which becomes any text.
+    Formula,
+}
+
+impl Expression {
+    pub fn parse(reference: &str) -> Option<Self> {
+        let text = normalize_text(reference);
+        let is_numeric = text.contains(char::is_numeric) && !text.contains(char::is_alphabetic);
+        if text.starts_with('=') {
+            Some(Self::Formula)
+        } else if parse_number(&text).next().is_some() {
+            None
+        } else if text.starts_with(['+', '-', '@']) {
+            Some(Self::Arithmetic)
+        } else {
+            (is_numeric || DateReading::parse(&text).is_some()).then_some(Self::Fraction)
+        }
+    }
+
+    /// The expressions of which `reference` can be the value.
+    pub fn list_sources(reference: &str) -> impl Iterator<Item = Self> {
+        let text = normalize_text(reference);
+        let number = parse_number(&text).next();
+        [
+            (Self::Fraction, number.as_ref().is_some_and(|number| !number.is_natural())),
+            (Self::Arithmetic, number.is_some()),
+            (Self::Formula, !text.starts_with('=')),
+        ]
+        .into_iter()
+        .filter_map(|(expression, is_source)| is_source.then_some(expression))
+    }
+}
+
 #[derive(Default)]
 struct Readings {
     exact: Vec<CompactString>,
@@ -157,7 +197,7 @@ mod tests {
             ("1.123456789612", &["1.12345679"]),
             ("12E3", &["12000"]),
             ("0.00001", &["1e-05"]),
-            ("(5)", &["-5"]),
+            ("(5)", &["-5", "5-"]),
             ("1234567890123456789", &["1234567890123450000", "1234567890123460000", "1234567890123456768"]),
             (
                 "1-2",
@@ -205,6 +245,24 @@ mod tests {
             {
                 assert_eq!(are_similar(first, second), first == second, "{first} {second}");
             }
+        }
+    }
+
+    #[test]
+    fn expression_is_a_source_only_of_the_values_that_it_can_have() {
+        for (reference, values, other_references) in [
+            ("1 1/2", &["1.5", "1,5"][..], &["1 1/4", "2", "a"][..]),
+            ("12:30", &["0.520833333"], &["12:45"]),
+            ("2030-01-31 6:00 PM", &["47514.75"], &["2030-02-01"]),
+            ("+1-555-100", &["-654"], &["+1-555-101", "a"]),
+            ("=A1", &["7", "member_id"], &["=A2"]),
+            ("1.5", &[], &["2.5"]),
+            ("box-1", &[], &["1.5"]),
+        ] {
+            let is_value = |value: &&str| {
+                Expression::list_sources(value).any(|source| Some(source) == Expression::parse(reference))
+            };
+            assert!(values.iter().all(is_value) && !other_references.iter().any(is_value), "{reference}");
         }
     }
 

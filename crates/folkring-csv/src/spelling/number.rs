@@ -29,6 +29,10 @@ impl Number {
         format!("{sign}0{}e{}", self.digits, self.exponent).into()
     }
 
+    pub fn is_natural(&self) -> bool {
+        !self.is_negative && self.exponent >= 0
+    }
+
     /// The values that remain after a spreadsheet has cut or rounded the digits, or a program has read them as a double.
     pub fn list_roundings(&self) -> Vec<Self> {
         let fraction_counts = FRACTION_DIGIT_COUNTS.into_iter().filter(|_| self.exponent < 0);
@@ -63,7 +67,8 @@ fn list_values(text: &str) -> Option<[Option<Number>; 2]> {
     if !body.starts_with(|character: char| character.is_ascii_digit() || character == '.') {
         return None;
     }
-    let is_negative = text[..text.len() - text.trim_start_matches(is_affix).len()].contains(['-', '(']);
+    let prefix = &text[..text.len() - text.trim_start_matches(is_affix).len()];
+    let is_negative = prefix.contains(['-', '(']) || text.ends_with('-');
     let (mantissa, exponent) = body.split_once('e').unwrap_or((body, "0"));
     let exponent = i64::from(exponent.parse::<i16>().ok()?) - if text.ends_with('%') { 2 } else { 0 };
     let read_digits = |whole: &str, fraction: &str| {

@@ -1,50 +1,49 @@
-//! Rows that the import does not match with their offers. See `journal/import-on-keys.md`.
+//! Rows that may belong to an offer which the import cannot match them with. See `journal/import-on-keys.md`.
 
 use super::*;
 
-/// The import may refuse `text` or skip its row.
-fn assert_import_posts_nothing(cluster: &LocalCluster, text: &str, cause: &str) {
+/// The import refuses `text` with `expected_cause` and writes nothing, and posts its row with `--exact-references`.
+fn assert_row_is_ambiguous(cluster: &LocalCluster, text: &str, expected_cause: &str) {
     let expected = export_text(cluster, "");
-    let result = import_text(cluster, text, "");
-    if result.as_ref().is_ok_and(|report| report["added_count"] == 1) {
-        assert_eq!(export_text(cluster, "").lines().count(), expected.lines().count() + 1);
-        panic!("the import posted a new offer for {cause}");
+    let error = format!("{:?}", import_text(cluster, text, "").unwrap_err());
+    assert!(error.contains(expected_cause), "{error}");
+    assert_eq!(export_text(cluster, ""), expected);
+    assert_eq!(import_text(cluster, text, "--exact-references").unwrap()["added_count"], 1);
+    assert_eq!(import_text(cluster, text, "").unwrap()["added_count"], 0);
+}
+
+#[test]
+fn value_that_a_spreadsheet_computed_from_a_reference_is_not_a_new_reference() {
+    let cluster = start_cluster();
+    for (member_id, reference, value) in [(1, "1 1/2", "1.5"), (2, "+1-555-100", "-654"), (3, "=B1", "x")] {
+        let format_file = |reference| format!("{HEADER}\n{reference},{member_id},1,5,2,1,1\n");
+        assert_eq!(import_text(&cluster, &format_file(reference), "").unwrap()["added_count"], 1);
+        assert_row_is_ambiguous(&cluster, &format_file(value), "a spreadsheet has computed");
     }
-    assert_eq!(export_text(cluster, ""), expected, "{result:?}");
+}
+
+/// A spreadsheet keeps 15 digits, and one trailing zero proves nothing without the cluster's offers.
+#[test]
+fn only_long_member_id_that_was_rounded_is_not_a_new_member() {
+    let cluster = start_cluster();
+    let format_file = |member_id: u64| format!("{HEADER}\nbox,{member_id},1,5,2,1,1\n");
+    for (exact_id, rounded_id) in
+        [(1234567890123459, 1234567890123450), (223456789012344500, 223456789012345000)]
+    {
+        assert_eq!(import_text(&cluster, &format_file(exact_id), "").unwrap()["added_count"], 1);
+        assert_row_is_ambiguous(&cluster, &format_file(rounded_id), &format!("may be {exact_id}"));
+    }
+    assert_eq!(import_text(&cluster, &format_file(1234567890123470), "").unwrap()["added_count"], 1);
 }
 
 #[test]
-#[should_panic(expected = "the import posted a new offer for the decimal spelling of a fraction")]
-fn known_issue_fraction_that_became_a_decimal_is_not_a_new_reference() {
-    let (cluster, text) = (start_cluster(), format!("{HEADER}\n1 1/2,1,1,5,2,1,1\n"));
-    assert_eq!(import_text(&cluster, &text, "").unwrap()["added_count"], 1);
-    assert_import_posts_nothing(
-        &cluster,
-        &text.replace("1 1/2", "1.5"),
-        "the decimal spelling of a fraction",
-    );
-}
-
-/// A spreadsheet keeps 15 digits, and the one trailing zero is too few for the check of rounded ids.
-#[test]
-#[should_panic(expected = "the import posted a new offer for a rounded member_id")]
-fn known_issue_only_long_member_id_that_was_rounded_is_not_a_new_member() {
-    let (cluster, text) = (start_cluster(), format!("{HEADER}\nbox,1234567890123453,1,5,2,1,1\n"));
-    assert_eq!(import_text(&cluster, &text, "").unwrap()["added_count"], 1);
-    let rounded_text = text.replace("1234567890123453", "1234567890123450");
-    assert_import_posts_nothing(&cluster, &rounded_text, "a rounded member_id");
-}
-
-#[test]
-#[should_panic(expected = "the import posted a new offer for the exported row of a removed offer")]
-fn known_issue_exported_row_of_an_unkeyed_offer_is_not_posted_after_the_retention() {
+fn row_with_the_id_of_an_unkeyed_offer_is_not_posted_after_the_retention() {
     let cluster =
         start_custom_cluster(3, &["fill_retention_ms=2000", "revision_retention_ms=4000", "max_pin_ms=4000"]);
     let api = Api::for_gateway(&cluster, 0);
     let offer = post_box(&api, 5);
-    let text = export_text(&cluster, "");
-    assert_eq!(text.lines().count(), 2, "{text}");
+    let text = format!("{HEADER},offer_id\nbox,1,1,5,2,1,1,{}\n", parse_u64(&offer["offer_id"]));
     cancel_offer(&api, &offer);
     wait_for_removal(&api, &offer);
-    assert_import_posts_nothing(&cluster, &text, "the exported row of a removed offer");
+    assert_row_is_ambiguous(&cluster, &text, "before fill_retention_ms removed it");
 }
