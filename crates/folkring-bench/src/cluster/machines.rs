@@ -190,6 +190,16 @@ fn select_machines<'a>(
                 .max_by_key(|machine| (sum_cpu_ms(machine, Some(role)), sum_cpu_ms(machine, None))),
         )
     };
+    // A zone holds one replica of each shard and a minority of the sequencers.
+    let list_domain = |member: &MachineStatus| {
+        let mut domain = Vec::from_iter(machines.iter().filter(|machine| machine.zone == member.zone));
+        let max_count = (machines.len() / 3).max(1);
+        if target == FaultTarget::CoordinatorDomain {
+            domain.sort_by_key(|machine| machine.machine_id != member.machine_id);
+        }
+        domain.truncate(max_count);
+        domain
+    };
     let random_machine = &machines[random_value as usize % machines.len()];
     match target {
         FaultTarget::Random => vec![random_machine],
@@ -202,12 +212,10 @@ fn select_machines<'a>(
         FaultTarget::BusiestShardLeader => find_busiest("shard"),
         FaultTarget::BusiestProxy => find_busiest("proxy"),
         FaultTarget::BusiestFeedServer => find_busiest("gateway"),
-        // A zone holds one replica of each shard and a minority of the sequencers.
-        FaultTarget::FailureDomain => machines
-            .iter()
-            .filter(|machine| machine.zone == random_machine.zone)
-            .take((machines.len() / 3).max(1))
-            .collect(),
+        FaultTarget::FailureDomain => list_domain(random_machine),
+        FaultTarget::CoordinatorDomain => {
+            list_domain(select_machines(machines, samples, FaultTarget::BusiestCoordinator, random_value)[0])
+        }
         FaultTarget::All => machines.iter().collect(),
     }
 }
@@ -215,6 +223,18 @@ fn select_machines<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn coordinator_domain_is_a_third_of_the_machines_that_includes_the_leader() {
+        let machines = [0, 1, 2, 3, 4, 5, 6].map(|machine_id| MachineStatus {
+            machine_id,
+            zone: machine_id as u8 % 3,
+            ..MachineStatus::default()
+        });
+        let samples = [NodeSample { machine_id: 6, role: LEADER_ROLE.into(), ..NodeSample::default() }];
+        let selected = select_machines(&machines, &samples, FaultTarget::CoordinatorDomain, 1);
+        assert_eq!(Vec::from_iter(selected.iter().map(|machine| machine.machine_id)), [6, 0]);
+    }
 
     #[test]
     fn busiest_proxy_is_the_one_that_is_busy_now() {

@@ -232,6 +232,7 @@ pub enum FaultTarget {
     BusiestProxy,
     BusiestFeedServer,
     FailureDomain,
+    CoordinatorDomain,
     All,
 }
 
