@@ -1,8 +1,9 @@
-//! Supplies the proxy's [`Cache`] with the committed log, and with pages of what was logged before it started.
+//! Supplies the [`Cache`] of a proxy or of a partition with the committed log, and with pages of what was logged before it started.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use folkring_book::Revision;
+use folkring_book::{Revision, SLOT_COUNT, Slot};
 use folkring_role::Context;
 use folkring_stream::relay::{group_parts, send_parts};
 use folkring_stream::{GapPolicy, StreamEvent, Subscriber};
@@ -12,7 +13,7 @@ use folkring_wire::map::REPLICA_COUNT;
 use folkring_wire::validation::{Answer, BatchName, Check, PageCursor, ValidationPart, ValidationReply};
 use folkring_wire::{Instant, Message, NodeId, Role, ShardId};
 
-use crate::Cache;
+use crate::{ALL_SLOTS, Cache};
 
 /// Keeps the names of page requests apart from those of validation rounds.
 const FIRST_PAGE_SEQUENCE: u64 = 1 << 63;
@@ -31,11 +32,13 @@ struct PageRequest {
 }
 
 pub struct LogFollower {
+    /// `None` while the node keeps no cache.
+    slots: Option<Range<Slot>>,
     subscriber: Subscriber,
     pub cache: Option<Cache>,
     /// The batch that the cache has begun to apply.
     unfinished_batch: Option<CommittedBatch>,
-    /// The map from which the cache's budget was derived.
+    /// The map from which `slots` and the cache's budget were derived.
     map_version: u64,
     page_requests: Vec<PageRequest>,
     page_count: u64,
@@ -46,23 +49,44 @@ pub struct LogFollower {
     progress_at: Instant,
 }
 
-/// Proxies that have a machine to themselves use two thirds of its memory, and otherwise a quarter.
+/// The shard's replicas, of which the one in this node's zone is first.
+pub fn rank_replicas_by_zone(context: &Context, shard_id: ShardId) -> Replicas {
+    let mut replicas = *context.map().get_replicas(shard_id);
+    replicas.rotate_left(usize::from(context.map().get_zone(context.node_id).unwrap_or(0)));
+    // The nodes of a zone divide the load of a failed replica between the two others.
+    replicas[1..].rotate_left(context.node_id.0 as usize % 2);
+    replicas
+}
+
+/// The slots that `node_id` caches, or `None` if it keeps no cache.
+fn find_cached_slots(context: &Context, node_id: NodeId) -> Option<Range<Slot>> {
+    let map = context.map();
+    match map.nodes.get(&node_id)?.role {
+        _ if context.settings.proxy_cache_bytes == 0 => None,
+        Role::Cache(partition_id) => Some(map.wide().partitions.get(&partition_id)?.slots.clone()),
+        Role::Proxy if map.does_follow_log(node_id) => Some(ALL_SLOTS),
+        _ => None,
+    }
+}
+
+/// Caches that have a machine to themselves use two thirds of its memory, and otherwise a quarter.
 fn compute_budget_bytes(context: &Context) -> usize {
     let machine_id = context.get_own_spec().map(|spec| spec.machine_id);
     let map = context.map();
-    let neighbours = map.nodes.values().filter(|spec| map.is_local || Some(spec.machine_id) == machine_id);
-    let proxy_count = neighbours.clone().filter(|spec| spec.role == Role::Proxy).count();
+    let neighbours = map.nodes.iter().filter(|(_, spec)| map.is_local || Some(spec.machine_id) == machine_id);
+    let cache_count = neighbours.clone().filter(|&(&id, _)| find_cached_slots(context, id).is_some()).count();
     let limit_bytes = context.machine_memory_bytes.map_or(u64::MAX, |memory_bytes| {
         let share_bytes =
-            if neighbours.count() == proxy_count { memory_bytes / 3 * 2 } else { memory_bytes / 4 };
-        share_bytes / proxy_count.max(1) as u64
+            if neighbours.count() == cache_count { memory_bytes / 3 * 2 } else { memory_bytes / 4 };
+        share_bytes / cache_count.max(1) as u64
     });
     context.settings.proxy_cache_bytes.min(limit_bytes).try_into().unwrap_or(usize::MAX)
 }
 
 impl LogFollower {
     pub fn new(context: &Context) -> Self {
-        Self {
+        let mut follower = Self {
+            slots: None,
             subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
             cache: None,
             unfinished_batch: None,
@@ -72,7 +96,14 @@ impl LogFollower {
             failed_page_count: 0,
             pause_ends: Vec::new(),
             progress_at: context.now,
-        }
+        };
+        follower.restart_stream(find_cached_slots(context, context.node_id));
+        follower
+    }
+
+    /// The next node toward the leader, for health reports.
+    pub fn get_upstream(&self, context: &Context) -> Option<NodeId> {
+        self.subscriber.get_upstream(context)
     }
 
     /// Returns the cache unless it lags: it must hear the leader's log, and have applied `min_revision`.
@@ -85,7 +116,7 @@ impl LogFollower {
     /// Whether another proxy should be preferred for now. It is false without progress, so that nothing waits for a
     /// proxy that lacks a log source or a shard.
     pub fn is_warming(&self, context: &Context) -> bool {
-        context.settings.proxy_cache_bytes > 0
+        self.slots.is_some()
             && !self.cache.as_ref().is_some_and(Cache::is_warm)
             && context.now < self.progress_at + context.settings.health_timeout()
     }
@@ -97,21 +128,33 @@ impl LogFollower {
             .as_ref()
             .is_some_and(|cache| LogGeneration::from_index(cache.position().index) < generation)
         {
-            self.restart_stream(context);
+            self.reset_cache(context);
         }
     }
 
-    fn restart_stream(&mut self, context: &mut Context) {
+    fn reset_cache(&mut self, context: &mut Context) {
         context.count_event("proxy_cache_resets");
+        self.restart_stream(self.slots.clone());
+    }
+
+    fn restart_stream(&mut self, slots: Option<Range<Slot>>) {
         (self.cache, self.unfinished_batch, self.page_requests) = (None, None, Vec::new());
-        self.subscriber.restart_at(None, None);
+        let slice = slots.as_ref().filter(|&slots| *slots != ALL_SLOTS);
+        self.subscriber
+            .restart_with_slots(None, slice.map(|slots| (slots.start.0..slots.end.0).map(Slot).collect()));
+        self.slots = slots;
     }
 
     fn start_cache(&mut self, context: &Context, position: Position) {
         let max_bytes = compute_budget_bytes(context);
-        let cache = self.cache.insert(Cache::new(position, context.map(), &context.settings, max_bytes));
+        let slots = self.slots.clone().expect("only a node with slots subscribes");
+        let slot_count = u64::from(slots.end.0 - slots.start.0);
+        let cache =
+            self.cache.insert(Cache::new(slots, position, context.map(), &context.settings, max_bytes));
         // With huge pages the whole budget becomes resident, so the planned book must need a large part of it.
-        let planned_bytes = context.map().layout().plan.load.open_offer_count.saturating_mul(OFFER_BYTES);
+        let planned_bytes = context.map().layout().plan.load.open_offer_count.saturating_mul(OFFER_BYTES)
+            / SLOT_COUNT as u64
+            * slot_count;
         if let Some(advise_memory) =
             context.advise_huge_pages.filter(|_| planned_bytes >= context.settings.proxy_cache_bytes / 3)
         {
@@ -161,7 +204,7 @@ impl LogFollower {
                     self.start_cache(context, batch.position);
                 }
                 (StreamEvent::Started(position), _) => self.start_cache(context, position),
-                (StreamEvent::Truncated, _) => self.restart_stream(context),
+                (StreamEvent::Truncated, _) => self.reset_cache(context),
             }
         }
         has_advanced
@@ -179,18 +222,14 @@ impl LogFollower {
 
     /// `rank_replicas` orders the replicas from which a shard's pages are requested, best first.
     pub fn poll(&mut self, context: &mut Context, rank_replicas: impl Fn(&Context, ShardId) -> Replicas) {
-        if context.settings.proxy_cache_bytes == 0 {
+        if std::mem::replace(&mut self.map_version, context.map().version) != self.map_version {
+            self.follow_map(context);
+        }
+        if self.slots.is_none() {
             return;
         }
         self.subscriber.poll(context);
         let Some(cache) = &mut self.cache else { return };
-        if std::mem::replace(&mut self.map_version, context.map().version) != self.map_version {
-            let max_bytes = compute_budget_bytes(context);
-            if !cache.can_adopt_budget(max_bytes) {
-                return self.restart_stream(context);
-            }
-            cache.set_max_bytes(max_bytes);
-        }
         self.page_requests.retain(|request| {
             let Some(is_installed) = request.try_finish(context, cache) else { return true };
             if is_installed {
@@ -210,6 +249,21 @@ impl LogFollower {
             if self.page_requests.len() < MAX_PENDING_PAGE_COUNT && context.is_background_step_due() {
                 self.request_page(context, &rank_replicas);
             }
+        }
+    }
+
+    fn follow_map(&mut self, context: &mut Context) {
+        let (slots, max_bytes) = (find_cached_slots(context, context.node_id), compute_budget_bytes(context));
+        if slots != self.slots {
+            // Without the log no sample arrives, and the old ones would show a silent leader.
+            (context.tick_clock.sampled_at, context.tick_clock.jitter_meter) = Default::default();
+            self.progress_at = context.now;
+            return self.restart_stream(slots);
+        }
+        match &mut self.cache {
+            Some(cache) if cache.can_adopt_budget(max_bytes) => cache.set_max_bytes(max_bytes),
+            Some(_) => self.reset_cache(context),
+            None => {}
         }
     }
 
@@ -272,7 +326,7 @@ mod tests {
         for expected_mib in [24, 64] {
             let mut context = create_context(&map);
             assert_eq!(compute_budget_bytes(&context), expected_mib << 20);
-            follower.poll(&mut context, |context, shard_id| *context.map().get_replicas(shard_id));
+            follower.poll(&mut context, rank_replicas_by_zone);
             if follower.cache.is_none() {
                 follower.start_cache(&context, Position::default());
             }

@@ -6,6 +6,7 @@
 //! started, or when the filter was full.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use folkring_book::store::prefetch_address;
 use folkring_book::{RequestKey, Slot, UnixMillis};
@@ -129,14 +130,16 @@ impl IdFilter {
         second
     }
 
-    /// `page` must not be older than the first inserted request.
-    pub fn add_earlier_ids(&mut self, page: &CachePage) {
+    /// `page` must not be older than the first inserted request. Its replica can serve more than `slots`, outside of which
+    /// no id is inserted.
+    pub fn add_earlier_ids(&mut self, page: &CachePage, slots: &Range<Slot>) {
+        let served_slots: SlotSet = page.served_slots.iter().filter(|slot| slots.contains(slot)).collect();
         // Later pages would only add the times of ids that this filter has.
-        if !page.served_slots.is_subset(&self.known_slots) {
+        if !served_slots.is_subset(&self.known_slots) {
             self.apply_horizon(page.id_horizon);
             let ranges = page.id_times_s.ranges().iter().filter(|range| range.end > self.floor_s);
             ranges.for_each(|range| self.unknown_times_s.insert_range(range.clone()));
-            page.served_slots.iter().for_each(|slot| self.known_slots.insert(slot));
+            served_slots.iter().for_each(|slot| self.known_slots.insert(slot));
         }
     }
 

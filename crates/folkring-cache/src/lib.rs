@@ -3,17 +3,20 @@
 //! Every answer holds at the cache's revision, so the certifier treats it like a replica's. What the cache lacks is
 //! unknown, never missing. A [`LogFollower`] supplies it with the log. See `journal/proxy-cache.md`.
 
+mod answers;
 mod follower;
 mod ids;
 mod offers;
+mod server;
 #[cfg(test)]
 mod tests;
 mod warming;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use folkring_book::store::{decode_leg_terms, decode_terms};
-use folkring_book::{OfferId, RequestKey, Revision, UnixMillis};
+use folkring_book::{OfferId, RequestKey, Revision, SLOT_COUNT, Slot, UnixMillis};
 use folkring_role::Context;
 use folkring_wire::batch::{
     Change, CommittedBatch, Control, Detail, LoggedTerms, Position, Transaction, TransactionReader,
@@ -21,9 +24,10 @@ use folkring_wire::batch::{
 use folkring_wire::validation::{Answer, Check};
 use folkring_wire::{ClusterMap, Settings};
 
-pub use self::follower::LogFollower;
+pub use self::follower::{LogFollower, rank_replicas_by_zone};
 use self::ids::{IdFilter, TimedId};
 use self::offers::OfferTable;
+pub use self::server::CacheServer;
 use self::warming::Warming;
 
 /// Nearly every proposal and retry that names a closed offer arrives within this time.
@@ -34,6 +38,8 @@ const ID_BUDGET_DIVISOR: usize = 16;
 /// Changes whose offers are prefetched together.
 const PREFETCH_GROUP_SIZE: usize = 64;
 
+pub const ALL_SLOTS: Range<Slot> = Slot(0)..Slot(SLOT_COUNT as u16);
+
 /// A batch of which only the first transactions are applied.
 #[derive(Clone, Copy)]
 struct PartialBatch {
@@ -43,6 +49,8 @@ struct PartialBatch {
 }
 
 pub struct Cache {
+    /// The offers and ids of other slots are unknown.
+    slots: Range<Slot>,
     /// After the last batch that is wholly applied.
     position: Position,
     partial_batch: Option<PartialBatch>,
@@ -60,8 +68,14 @@ pub struct Cache {
 type LoggedChange = (Revision, Change, bool);
 
 impl Cache {
-    /// Creates an empty cache that continues after `position`.
-    pub fn new(position: Position, map: &ClusterMap, settings: &Settings, max_bytes: usize) -> Self {
+    /// Creates an empty cache of `slots` that continues after `position`.
+    pub fn new(
+        slots: Range<Slot>,
+        position: Position,
+        map: &ClusterMap,
+        settings: &Settings,
+        max_bytes: usize,
+    ) -> Self {
         Self {
             position,
             partial_batch: None,
@@ -71,7 +85,8 @@ impl Cache {
             offers: OfferTable::new(max_bytes - max_bytes / ID_BUDGET_DIVISOR, position.revision),
             ids: IdFilter::default(),
             time_marks: VecDeque::new(),
-            warming: Warming::new(map),
+            warming: Warming::new(map, &slots),
+            slots,
         }
     }
 
@@ -124,7 +139,7 @@ impl Cache {
     }
 
     /// Applies the next `max_count` transactions of `batch`, and returns whether it has ended. Otherwise the next call
-    /// must pass the same `batch`, which is neither a slice nor the projection for gateways.
+    /// must pass the same `batch`, which has every transaction that touches the cache's slots, with its id.
     pub fn apply_transactions(&mut self, batch: &CommittedBatch, max_count: usize) -> bool {
         assert!(self.can_apply_batch(batch), "{:?} does not continue {:?}", batch.position, self.position);
         let (mut group, mut terms) =
@@ -142,9 +157,7 @@ impl Cache {
                 break;
             }
             if let Some(request) = &transaction.request {
-                if let Some(id) = TimedId::from_request(request) {
-                    ids.push(id);
-                }
+                ids.extend(TimedId::from_request(request).filter(|_| self.slots.contains(&request.slot)));
             } else {
                 let revision = transaction.revision;
                 assert!(
@@ -153,10 +166,13 @@ impl Cache {
                 );
             }
             let has_terms = matches!(transaction.detail, Detail::Terms(_));
-            if let Detail::Terms(new_terms) = &transaction.detail {
-                terms.push(*new_terms);
-            }
             for change in &transaction.changes {
+                if !self.slots.contains(&change.offer_id.slot()) {
+                    continue;
+                }
+                if let Detail::Terms(new_terms) = &transaction.detail {
+                    terms.push(*new_terms);
+                }
                 group.push((transaction.revision, *change, has_terms));
                 if group.len() == PREFETCH_GROUP_SIZE {
                     self.apply_group(&mut group, &mut terms);
@@ -237,7 +253,7 @@ impl Cache {
         let offer_id = match check {
             Check::Id(key) => return self.ids.is_absent(TimedId::from_key(key)?).then_some(Answer::IdAbsent),
             Check::Leg { offer_id, .. } | Check::Offer(offer_id) => offer_id,
-            Check::Key { .. } | Check::OpenOffers { .. } | Check::CachePage(_) => return None,
+            _ => return None,
         };
         let (state, terms) = self.offers.get_offer(offer_id)?;
         let is_deletable = !state.is_open() && self.fill_retention_ms != 0;

@@ -17,7 +17,7 @@ const OFFER_ID: OfferId = OfferId(SLOT_COUNT as u64);
 
 fn create_cache(max_bytes: usize, settings: Settings) -> Cache {
     let context = build_context(Role::Proxy, settings);
-    Cache::new(START, context.map(), &context.settings, max_bytes)
+    Cache::new(ALL_SLOTS, START, context.map(), &context.settings, max_bytes)
 }
 
 fn build_key(number: u64, time_s: u64) -> RequestKey {
@@ -212,7 +212,7 @@ fn cache_does_not_follow_a_feed_relay() {
         map.nodes.get_mut(&context.node_id).unwrap().log_sources = vec![LogSource::Relay(source)];
         context.update_map(&map.into());
         let mut follower = LogFollower::new(context);
-        follower.poll(context, |context, shard_id| *context.map().get_replicas(shard_id));
+        follower.poll(context, rank_replicas_by_zone);
         let subscription_id = context.drain_actions().find_map(|action| match action {
             Action::Send {
                 message: Message::FromSubscriber(SubscriberMessage::Subscribe { subscription_id, .. }),

@@ -6,6 +6,7 @@
 //! that is ahead waits for the cache, and one whose position the cache has not passed is discarded.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use folkring_book::{OfferId, Revision, Slot, UnixMillis};
 use folkring_wire::ClusterMap;
@@ -32,14 +33,15 @@ pub(super) struct Warming {
 }
 
 impl Warming {
-    /// Creates one cursor for each range of slots with one owner.
-    pub fn new(map: &ClusterMap) -> Self {
-        let mut end_slot = Slot(0);
-        let cursors = map.slot_owners.chunk_by(PartialEq::eq).map(|owners| {
-            let first_id = OfferId::new(Revision(0), end_slot);
-            end_slot.0 += owners.len() as u16;
-            PageCursor { first_id, end_slot }
-        });
+    /// Creates one cursor for each range within `slots` with one owner.
+    pub fn new(map: &ClusterMap, slots: &Range<Slot>) -> Self {
+        let mut end_slot = slots.start;
+        let cursors =
+            map.slot_owners[slots.start.index()..slots.end.index()].chunk_by(PartialEq::eq).map(|owners| {
+                let first_id = OfferId::new(Revision(0), end_slot);
+                end_slot.0 += owners.len() as u16;
+                PageCursor { first_id, end_slot }
+            });
         Self { cursors: cursors.collect(), pending: Vec::new() }
     }
 
@@ -132,7 +134,7 @@ impl Cache {
                 self.offers.insert_offer(offer_id, &state, &[terms]);
             }
         }
-        self.ids.add_earlier_ids(page);
+        self.ids.add_earlier_ids(page, &self.slots);
         self.warming.cursors.extend(page.next_id.map(|first_id| PageCursor { first_id, ..cursor }));
         true
     }

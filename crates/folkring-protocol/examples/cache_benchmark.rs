@@ -135,7 +135,8 @@ fn main() {
     let map = plan_cluster(vec![Default::default(); 3], &Default::default()).expect("the size is valid");
     let context = &mut Context::new(NodeId(1), 1, map.into(), Settings::default().into());
     let (position, max_bytes) = (Position::default(), context.settings.proxy_cache_bytes as usize);
-    let mut cache = Cache::new(position, context.map(), &context.settings, max_bytes);
+    let mut cache =
+        Cache::new(folkring_cache::ALL_SLOTS, position, context.map(), &context.settings, max_bytes);
     match std::env::args().nth(2).as_deref() {
         Some("reserved") => cache.reserve_memory(|_| {}),
         Some("huge-pages") => cache.reserve_memory(huge_pages::advise_huge_pages),

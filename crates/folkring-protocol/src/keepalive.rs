@@ -21,6 +21,8 @@ pub fn list_standby_peers(map: &ClusterMap, node_id: NodeId, spec: &NodeSpec) ->
     if spec.role == Role::Proxy {
         let replicas = map.shards.iter().flat_map(|shard| shard.replicas);
         peers.extend(replicas.map(|replica| map.get_validation_hop(node_id, replica)));
+        let partition_ids = map.wide().partitions.keys();
+        peers.extend(partition_ids.flat_map(|&partition_id| map.list_caches(node_id, partition_id)));
     }
     peers
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use folkring_book::UnixMillis;
+use folkring_cache::CacheServer;
 use folkring_gateway::Gateway;
 use folkring_machine_log::MachineLog;
 use folkring_proxy::Proxy;
@@ -54,7 +55,7 @@ fn open_role(context: &mut Context, config: &NodeConfig) -> Result<Box<dyn RoleM
         Role::Relay(_) => Box::new(Relay::new(context)),
         Role::LogServer(_) => Box::new(Relay::new(context)),
         Role::Sequencer => Box::new(Sequencer::open(context, config)?),
-        Role::Cache(_) => Box::new(Relay::new(context)),
+        Role::Cache(_) => Box::new(CacheServer::new(context)),
         Role::Shard(shard_id) => {
             folkring_shard::log_recovery::mark_original_disk(config)?;
             Box::new(Shard::open(context, config, shard_id)?)

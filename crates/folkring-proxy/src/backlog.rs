@@ -52,6 +52,7 @@ impl Proxy {
         }
         let mut active_count = self.submitter.count_writers()
             + self.awaiting_log.len()
+            + self.partitions.count_requests()
             + self.validator.count_recent_requests(context);
         let Backlog { window_count, portion_count, portion_pacer, .. } = &mut self.backlog;
         if portion_pacer.poll_periodic(

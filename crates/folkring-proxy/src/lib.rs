@@ -6,6 +6,8 @@
 //!             +-> validator, for the checks that only a shard can answer
 //! ```
 //!
+//! The cache is the proxy's own, or the cache partitions of a wide cluster.
+//!
 //! It keeps nothing durable. When a verdict is lost, the request is validated again: the id check then finds
 //! the first attempt, or the certifier's window does.
 
@@ -14,11 +16,13 @@ mod cancel_all;
 mod candidate;
 mod decision;
 mod lookup;
+mod partitions;
 mod put;
 mod replicas;
 mod request;
 mod responder;
 mod rivals;
+mod round;
 mod submitter;
 #[cfg(test)]
 mod tests;
@@ -46,6 +50,7 @@ use self::backlog::Backlog;
 pub use self::candidate::CandidateEncoder;
 use self::decision::{Decision, decide_next_step};
 use self::lookup::LookupCounts;
+use self::partitions::PartitionLookups;
 use self::request::{Request, RequestState};
 use self::responder::Responder;
 use self::submitter::Submitter;
@@ -69,6 +74,7 @@ pub struct Proxy {
     barrier: TickBarrier,
     /// The last tick ended without a batch, so a candidate need not wait for the next tick.
     is_tick_unused: bool,
+    partitions: PartitionLookups,
     validator: Validator,
     submitter: Submitter,
     responder: Responder,
@@ -99,6 +105,7 @@ impl Proxy {
             lookup_counts: LookupCounts::default(),
             barrier: TickBarrier::default(),
             is_tick_unused: false,
+            partitions: PartitionLookups::default(),
             validator: Validator::default(),
             submitter: Submitter::default(),
             responder: Responder::default(),
@@ -118,18 +125,25 @@ impl Proxy {
         self.follower.cache.as_ref()
     }
 
-    /// Sends the leader one batch per tick: when the tick's requests have arrived, or if they all needed a shard, when
-    /// those have answered.
+    /// Sends the leader one batch per tick: when the tick's requests have arrived, or if they all needed a partition or a
+    /// shard, when those have answered.
     fn send_due_batch(&mut self, context: &mut Context) {
         let has_batch = self.submitter.get_opening_time().is_some();
         let has_work = has_batch
             || self.validator.hit_count > 0
             || self.validator.has_queued_requests()
+            || self.partitions.has_queued_requests()
             || !self.awaiting_log.is_empty();
         let is_released = self.barrier.try_release(context, has_work);
         if is_released {
+            let has_late_round = self.partitions.has_open_rounds();
+            let awaits_partitions = self.partitions.start_rounds(context, self.earlier_commit_revisions[1]);
+            self.finish_partition_lookups(context, false);
             self.validator.finish_tick(context);
-            self.is_tick_unused = true;
+            self.is_tick_unused = !awaits_partitions;
+            if awaits_partitions && !has_late_round {
+                return;
+            }
         }
         // The rest of a round waits for a slow shard.
         let opening_time = self.submitter.get_opening_time().filter(|_| self.is_tick_unused);
@@ -145,6 +159,8 @@ impl Proxy {
         if self.submitter.get_opening_time().is_some() {
             self.is_tick_unused = false;
             self.submitter.tick = self.barrier.get_tick(context);
+            self.submitter.tick.load_percent =
+                self.submitter.tick.load_percent.max(self.partitions.get_load_percent());
             self.submitter.send_batch(context);
         }
     }
@@ -324,6 +340,10 @@ impl RoleMachine for Proxy {
                     self.send_batch(context);
                 }
             }
+            Message::CacheReply(reply) => {
+                let is_complete = self.partitions.handle_reply(context, from, reply);
+                self.finish_partition_lookups(context, is_complete);
+            }
             Message::Verdicts(reply) => self.handle_verdicts(context, from, reply),
             Message::Durability(durability)
                 if LogGeneration::from_map_version(durability.map_version) == self.generation =>
@@ -349,6 +369,7 @@ impl RoleMachine for Proxy {
     }
 
     fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
+        self.partitions.handle_link_down(context, peer);
         self.validator.handle_link_down(context, peer);
         self.submitter.handle_link_down(peer);
         self.follower.handle_link_down(peer);
@@ -377,6 +398,8 @@ impl RoleMachine for Proxy {
         {
             self.resume_awaiting_requests(context);
         }
+        let is_complete = self.partitions.poll(context);
+        self.finish_partition_lookups(context, is_complete);
         self.release_backlog(context);
         self.look_up_requests(context);
         self.awaiting_log.first().inspect(|&&(_, deadline)| context.request_poll(deadline));

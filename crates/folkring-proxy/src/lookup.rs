@@ -1,11 +1,13 @@
-//! Starts each validation in the cache, and passes what that cannot answer to the validator.
+//! Starts each validation in the proxy's cache or in the cache partitions, and passes what those cannot answer to the validator.
 //!
 //! A client can learn a version just before this proxy's cache does. Its request then waits briefly for the log, which
 //! costs less than a round to the shards.
 
 use folkring_book::{OfferId, Revision};
+use folkring_cache::Cache;
 use folkring_role::Context;
 use folkring_wire::task::Task;
+use folkring_wire::validation::Check;
 use smallvec::SmallVec;
 
 use crate::Proxy;
@@ -23,6 +25,20 @@ pub(crate) struct LookupCounts {
     other_miss_count: u64,
 }
 
+impl LookupCounts {
+    fn publish_counts(&mut self, context: &mut Context) {
+        let Self { hit_count, id_miss_count, other_miss_count } = std::mem::take(self);
+        let validated_count = hit_count + id_miss_count + other_miss_count;
+        if validated_count > 0 {
+            context.add_to_counter("proxy_validated_requests", validated_count);
+            context.add_to_counter("proxy_cache_hits", hit_count);
+        }
+        if id_miss_count > 0 {
+            context.add_to_counter("proxy_cache_id_misses", id_miss_count);
+        }
+    }
+}
+
 /// The revision that the cache needs to decide `request`.
 fn compute_required_revision(request: &Request) -> Revision {
     let mut required_revision = request.min_revision;
@@ -30,9 +46,27 @@ fn compute_required_revision(request: &Request) -> Revision {
     required_revision
 }
 
+/// Whether one shard must answer a check of `request` anyway, and can answer all others with it. That holds for a put,
+/// and for a trader's write whose id is not a UUIDv7.
+fn needs_only_one_shard(context: &Context, request: &Request) -> bool {
+    let (mut needs_shard, mut has_one_slot, mut first_slot) = (false, true, None);
+    request.task.visit_checks(&context.settings, |check| {
+        has_one_slot &= *first_slot.get_or_insert(check.slot()) == check.slot();
+        needs_shard |= match check {
+            Check::Id(key) => key.time_s.is_none(),
+            check => !matches!(check, Check::Leg { .. } | Check::Offer(_)),
+        };
+    });
+    needs_shard && has_one_slot
+}
+
 impl Proxy {
     /// Empties `unvalidated`.
     pub(crate) fn look_up_requests(&mut self, context: &mut Context) {
+        // While the last partitions drain, they serve until the proxy's own cache is full.
+        if !self.cache().is_some_and(Cache::is_warm) && self.partitions.is_enabled(context) {
+            return self.queue_partition_lookups(context);
+        }
         // A decision can start another validation.
         while !self.unvalidated.is_empty() {
             let mut requests = std::mem::take(&mut self.unvalidated);
@@ -57,13 +91,53 @@ impl Proxy {
             if self.unvalidated.is_empty() {
                 self.unvalidated = requests;
             }
-            let LookupCounts { hit_count, id_miss_count, other_miss_count } =
-                std::mem::take(&mut self.lookup_counts);
-            context.add_to_counter("proxy_validated_requests", hit_count + id_miss_count + other_miss_count);
-            context.add_to_counter("proxy_cache_hits", hit_count);
-            if id_miss_count > 0 {
-                context.add_to_counter("proxy_cache_id_misses", id_miss_count);
+            self.lookup_counts.publish_counts(context);
+        }
+    }
+
+    fn queue_partition_lookups(&mut self, context: &mut Context) {
+        let mut requests = std::mem::take(&mut self.unvalidated);
+        for mut request in requests.drain(..) {
+            request.observe_cache(&context.settings, None);
+            if request.bypasses_cache
+                || !request.task.can_use_cache()
+                || needs_only_one_shard(context, &request)
+            {
+                self.finish_lookup(context, request, false);
+            } else {
+                // A client can name any version, and a partition must not wait for one that never commits.
+                let named_revision = compute_required_revision(&request).min(self.commit_revision);
+                let required_revision = request.min_revision.max(named_revision);
+                self.partitions.enqueue_request(request, required_revision);
             }
+        }
+        self.unvalidated = requests;
+        self.lookup_counts.publish_counts(context);
+    }
+
+    /// Continues the requests that the partitions have answered. `is_tick_complete` says that no reply of their tick is
+    /// missing, so that the batch for the leader is due.
+    pub(crate) fn finish_partition_lookups(&mut self, context: &mut Context, is_tick_complete: bool) {
+        let mut requests = std::mem::take(&mut self.partitions.finished);
+        for mut request in requests.drain(..) {
+            let required_revision = request.min_revision;
+            let is_behind =
+                |answer: &Observation| !answer.is_missing() && answer.revision < required_revision;
+            if request.observations.iter().any(is_behind) {
+                context.count_event("proxy_cache_waits");
+                request.has_awaited_partition = true;
+                self.start_attempt(context, request, false);
+            } else {
+                request.has_awaited_partition = false;
+                self.finish_lookup(context, request, true);
+            }
+        }
+        self.partitions.finished = requests;
+        self.lookup_counts.publish_counts(context);
+        if is_tick_complete {
+            self.validator.finish_tick(context);
+            self.is_tick_unused = true;
+            self.send_batch(context);
         }
     }
 
@@ -75,12 +149,20 @@ impl Proxy {
             context.count_event("proxy_cache_waits");
             return self.awaiting_log.push((request, context.now + context.get_min_hedge_delay()));
         }
-        if request.observe_cache(&context.settings, cache) {
+        request.observe_cache(&context.settings, cache);
+        let has_cache = cache.is_some();
+        self.finish_lookup(context, request, has_cache);
+    }
+
+    /// Decides `request`, or passes its missing observations to the shards.
+    #[inline]
+    fn finish_lookup(&mut self, context: &mut Context, request: Request, has_cache: bool) {
+        if !request.observations.iter().any(Observation::is_missing) {
             self.lookup_counts.hit_count += 1;
             self.validator.hit_count += 1;
             return self.handle_validated(context, request);
         }
-        match cache.is_some() && !request.observations[1..].iter().any(Observation::is_missing) {
+        match has_cache && !request.observations[1..].iter().any(Observation::is_missing) {
             true => self.lookup_counts.id_miss_count += 1,
             false => self.lookup_counts.other_miss_count += 1,
         }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkring_book::Revision;
+use folkring_cache::rank_replicas_by_zone;
 use folkring_role::{Context, Pacer};
 use folkring_stream::relay::{group_parts, send_parts};
 use folkring_wire::map::REPLICA_COUNT;
@@ -32,10 +33,7 @@ pub(crate) struct ReplicaSelector {
 impl ReplicaSelector {
     /// The shard's replicas, best first.
     pub(crate) fn rank_replicas(&self, context: &Context, shard_id: ShardId) -> [NodeId; REPLICA_COUNT] {
-        let mut replicas = *context.map().get_replicas(shard_id);
-        replicas.rotate_left(usize::from(context.map().get_zone(context.node_id).unwrap_or(0)));
-        // The proxies of a zone divide the load of a failed replica between the two others.
-        replicas[1..].rotate_left(context.node_id.0 as usize % 2);
+        let mut replicas = rank_replicas_by_zone(context, shard_id);
         replicas.sort_by_key(|replica| self.suspects.get(replica));
         replicas
     }

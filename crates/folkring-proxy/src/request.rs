@@ -55,6 +55,8 @@ pub(crate) struct RequestState {
     /// The leader has returned a candidate of this request for another validation.
     pub(crate) was_returned: bool,
     pub(crate) has_awaited_rival: bool,
+    /// A partition has answered before it had the revision that this request needs.
+    pub(crate) has_awaited_partition: bool,
     /// `observations` holds a committed result, which waits only for `read_revision`.
     pub(crate) has_stored_commit: bool,
     /// In the order of [`Task::visit_checks`].
@@ -82,15 +84,16 @@ impl RequestState {
             bypasses_cache: false,
             was_returned: false,
             has_awaited_rival: false,
+            has_awaited_partition: false,
             has_stored_commit: false,
             observations: Vec::new(),
             positions: SmallVec::new(),
         }
     }
 
-    /// Replaces the observations with those that `cache` can give, and returns whether none is missing.
+    /// Replaces the observations with those that `cache` can give.
     #[inline]
-    pub(crate) fn observe_cache(&mut self, settings: &Settings, cache: Option<&Cache>) -> bool {
+    pub(crate) fn observe_cache(&mut self, settings: &Settings, cache: Option<&Cache>) {
         self.observations.clear();
         self.positions.clear();
         let (mut hit_count, mut check_count) = (0, 1);
@@ -108,7 +111,6 @@ impl RequestState {
         if let Some(cache) = cache.filter(|_| hit_count > 0) {
             self.positions.push(cache.get_covering_position());
         }
-        hit_count == self.observations.len()
     }
 
     /// Returns the response for a write whose weight is too low for the offer that an observation shows.

@@ -1,5 +1,7 @@
 //! Every message between nodes. Append new variants at the end: the encoding is positional.
 
+mod cache_reply;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use bytes::Bytes;
 use folkring_book::{OfferId, Revision};
 use serde::{Deserialize, Serialize};
 
+pub use self::cache_reply::CacheReply;
 use crate::admin::{AdminCommand, AdminResult};
 use crate::batch::{LogGeneration, Position};
 use crate::certification::VerdictBatch;
@@ -57,7 +60,7 @@ pub enum Message {
         grant: Option<crate::credit::Grant>,
         responses: Bytes,
     },
-    /// Proxy to shard replicas, possibly through their machine log. A replica replies to the sender.
+    /// Proxy to a cache partition, or to shard replicas, possibly through their machine log. The reply goes to the sender.
     Validate {
         round: BatchName,
         parts: Vec<ValidationPart>,
@@ -232,6 +235,8 @@ pub enum Message {
     /// Leader to proxy: the shards that were not durable when a batch's `Verdicts` left have become so.
     Durability(crate::certification::Durability),
     Hint(crate::hints::HintMessage),
+    /// Cache partition to proxy, in reply to `Validate`.
+    CacheReply(CacheReply),
 
     /// Log server to leader: bodies that two servers of the stripe have synced.
     CertifyKeys {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use folkring_cache::CacheServer;
 use folkring_gateway::{PageKey, ReadRequest};
 use folkring_proxy::Proxy;
 use folkring_role::{Action, DiskJob, DiskLane};
@@ -141,7 +142,7 @@ impl Cluster {
         }
         self.get_host(node_id).durable_mark = durable_mark;
         self.observe_commits(node_id);
-        self.verify_proxy_cache(node_id);
+        self.verify_cache(node_id);
         self.schedule_poll(delay.max(1), node_id);
         for action in actions {
             match action {
@@ -156,11 +157,15 @@ impl Cluster {
         }
     }
 
-    fn verify_proxy_cache(&mut self, node_id: NodeId) {
-        let process = self.hosts.get_mut(&node_id).and_then(|host| host.process.as_mut());
-        if let Some(cache) = process.and_then(|process| process.node.as_role::<Proxy>()?.0.cache()) {
-            self.log.verify_cache(cache, self.event_count);
-        }
+    fn verify_cache(&mut self, node_id: NodeId) {
+        let Some(process) = self.hosts.get_mut(&node_id).and_then(|host| host.process.as_mut()) else {
+            return;
+        };
+        let cache = match process.node.as_role::<Proxy>() {
+            Some((proxy, _)) => proxy.cache(),
+            None => process.node.as_role::<CacheServer>().and_then(|(server, _)| server.cache()),
+        };
+        cache.inspect(|cache| self.log.verify_cache(cache, self.event_count));
     }
 
     fn enqueue_disk_job(&mut self, node_id: NodeId, lane: DiskLane, job: DiskJob) {
