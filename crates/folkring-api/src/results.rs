@@ -55,6 +55,11 @@ pub fn classify_result(result: &WriteResult) -> (Outcome, Reason) {
         WriteResult::Refused(Refusal::ExpiryUnconfirmed { .. }) => {
             (Outcome::Refused, Reason::ExpiryUnconfirmed)
         }
+        WriteResult::Refused(Refusal::MarketHalted) => (Outcome::Refused, Reason::MarketHalted),
+        WriteResult::Refused(Refusal::MemberSuspended { .. }) => (Outcome::Refused, Reason::MemberSuspended),
+        WriteResult::Refused(
+            Refusal::SubjectPaused | Refusal::WriteRateExceeded { .. } | Refusal::OpenOffersExceeded { .. },
+        ) => (Outcome::Refused, Reason::QuotaExceeded),
         WriteResult::Refused(Refusal::Overloaded) => (Outcome::Refused, Reason::Overloaded),
         WriteResult::Refused(Refusal::Unavailable | Refusal::ArchiveUnavailable | Refusal::DiskFull) => {
             (Outcome::Refused, Reason::Unavailable)
@@ -107,10 +112,14 @@ pub fn encode_compact_result(result: &WriteResult) -> v1::WriteResult {
         WriteResult::Refused(Refusal::Overloaded) => {}
         WriteResult::Refused(refusal) => {
             encoded.message = refusal.to_string();
-            if let Refusal::FutureVersion { leg_index, .. } | Refusal::ExpiryUnconfirmed { leg_index } =
-                refusal
-            {
-                encoded.leg_index = leg_index.map(u32::from);
+            match *refusal {
+                Refusal::FutureVersion { leg_index, .. }
+                | Refusal::ExpiryUnconfirmed { leg_index }
+                | Refusal::MemberSuspended { leg_index, .. } => encoded.leg_index = leg_index.map(u32::from),
+                Refusal::WriteRateExceeded { retry_after_s, .. } => {
+                    encoded.retry_after_s = Some(retry_after_s)
+                }
+                _ => {}
             }
         }
         WriteResult::Unknown(cause) => encoded.message = cause.to_string(),

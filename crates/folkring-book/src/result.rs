@@ -57,6 +57,22 @@ pub enum Refusal {
          corrected, the jump has lasted an hour, or an operator runs `folkring cluster confirm-time`"
     )]
     ExpiryUnconfirmed { leg_index: Option<u8> },
+    #[error("the market is halted, and accepts only cancels until an operator resumes it")]
+    MarketHalted,
+    #[error("member_id {member_id} is suspended until an operator resumes it")]
+    MemberSuspended { member_id: MemberId, leg_index: Option<u8> },
+    #[error(
+        "the token's subject has a quota of writes_per_s 0, and can only cancel until an operator changes it"
+    )]
+    SubjectPaused,
+    #[error(
+        "the token's subject exceeds its quota of writes_per_s {writes_per_s}; retry with the same id after {retry_after_s} s"
+    )]
+    WriteRateExceeded { writes_per_s: u32, retry_after_s: u32 },
+    #[error(
+        "member_id {member_id} has reached the quota of open_offers_per_member {limit}; close an offer first"
+    )]
+    OpenOffersExceeded { member_id: MemberId, limit: u32 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]

@@ -35,7 +35,9 @@ pub enum AttemptFailure {
     Refused,
     /// `UNKNOWN`, a timeout or a broken connection.
     Unknown,
-    /// The token is invalid or lacks the role: no effect, and a retry cannot succeed.
+    /// `REFUSED` for the subject's rate of writes, which no other gateway would decide differently.
+    Throttled { retry_after_us: u64 },
+    /// No effect, and only another token or an operator can make a retry succeed.
     Denied,
     /// The cluster no longer knows whether the id committed.
     IdExpired,
@@ -94,9 +96,14 @@ impl RetryState {
             .initial_backoff_us
             .saturating_mul(1 << self.failure_count.min(32))
             .min(policy.max_backoff_us);
-        self.failure_count += 1;
-        let retry_us = now_us + backoff_us - random % (backoff_us / 2 + 1);
-        let is_retryable = matches!(failure, AttemptFailure::Refused | AttemptFailure::Unknown);
+        self.failure_count += u32::from(!matches!(failure, AttemptFailure::Throttled { .. }));
+        let retry_us = match failure {
+            AttemptFailure::Throttled { retry_after_us } => {
+                now_us + retry_after_us + random % (retry_after_us / 4 + 1)
+            }
+            _ => now_us + backoff_us - random % (backoff_us / 2 + 1),
+        };
+        let is_retryable = !matches!(failure, AttemptFailure::Denied | AttemptFailure::IdExpired);
         if is_retryable && retry_us <= self.started_us.saturating_add(policy.request_timeout_us) {
             RetryDecision::RetryAt(retry_us)
         } else if self.has_unknown_attempt {
@@ -131,6 +138,12 @@ mod tests {
     fn denial_and_expired_id_are_not_retried() {
         assert_eq!(decide_after(&[(Denied, 0)]), ReportRefused);
         assert_eq!(decide_after(&[(IdExpired, 0)]), ReportUnknown);
+    }
+
+    #[test]
+    fn throttled_write_waits_for_retry_after_unless_that_exceeds_the_request_timeout() {
+        assert_eq!(decide_after(&[(Throttled { retry_after_us: 2_000_000 }, 0)]), RetryAt(2_000_000));
+        assert_eq!(decide_after(&[(Throttled { retry_after_us: 31_000_000 }, 0)]), ReportRefused);
     }
 
     #[test]

@@ -122,6 +122,7 @@ pub struct WriteScheduler<W> {
     next_alternate_us: u64,
     streams: Vec<Stream>,
     next_check_us: u64,
+    last_verdict_us: u64,
     /// Departures from a silent gateway since the last commit of a first attempt.
     silence_count: u32,
     random: SmallRng,
@@ -158,6 +159,7 @@ impl<W> WriteScheduler<W> {
             next_alternate_us: 0,
             streams: Vec::new(),
             next_check_us: 0,
+            last_verdict_us: 0,
             silence_count: 0,
             random: SmallRng::seed_from_u64(seed),
         }
@@ -309,6 +311,7 @@ impl<W> WriteScheduler<W> {
         let last_transmission = write.as_ref().filter(|write| write.transmission_count == tag as u16);
         self.record_delivery(gateway, last_transmission.map(|write| write.sent_us), now_us);
         let write = write?;
+        self.last_verdict_us = now_us;
         if let Some(stream) = write.gateway.and_then(|gateway| self.find_stream(gateway)) {
             stream.in_flight_count -= 1;
         }
@@ -347,6 +350,12 @@ impl<W> WriteScheduler<W> {
         {
             write.extend_request_timeout(&stream.deliveries);
         }
+        // A large batch takes long at its subject's rate, so it times out only when no other write gets through.
+        let is_throttled = matches!(failure, AttemptFailure::Throttled { .. });
+        if is_throttled {
+            let progress_us = self.last_verdict_us.saturating_sub(write.retry.started_us());
+            write.timeout_extension_us = write.timeout_extension_us.max(progress_us);
+        }
         let has_timed_out = write.deadline_us.take() <= Some(now_us);
         let request_timeout_us = self.policy.request_timeout_us.saturating_add(write.timeout_extension_us);
         let policy = RetryPolicy { request_timeout_us, ..self.policy };
@@ -364,7 +373,11 @@ impl<W> WriteScheduler<W> {
             self.record_progress(gateway, Some((sent_us, SILENCE_TIMEOUT_US)), now_us);
         }
         if let RetryDecision::RetryAt(retry_us) = decision {
-            let route = if gateway == self.selector.active() { Route::Alternate } else { Route::Usual };
+            let route = if gateway == self.selector.active() && !is_throttled {
+                Route::Alternate
+            } else {
+                Route::Usual
+            };
             self.backoffs.insert((retry_us, sequence), route);
             return None;
         }

@@ -155,10 +155,19 @@ fn classify_failure(result: &v1::WriteResult) -> Option<AttemptFailure> {
     match (result.outcome(), result.reason()) {
         (_, Reason::IdExpired) => Some(AttemptFailure::IdExpired),
         (Outcome::Unknown | Outcome::Unspecified, _) => Some(AttemptFailure::Unknown),
-        // The last lasts for up to an hour, and affects only some offers.
-        (_, Reason::Unauthenticated | Reason::PermissionDenied | Reason::ExpiryUnconfirmed) => {
-            Some(AttemptFailure::Denied)
+        (_, Reason::QuotaExceeded) if let Some(retry_after_s) = result.retry_after_s => {
+            Some(AttemptFailure::Throttled { retry_after_us: u64::from(retry_after_s) * 1_000_000 })
         }
+        // These last until an operator acts, or with an unconfirmed expiry for up to an hour.
+        (
+            _,
+            Reason::Unauthenticated
+            | Reason::PermissionDenied
+            | Reason::ExpiryUnconfirmed
+            | Reason::MarketHalted
+            | Reason::MemberSuspended
+            | Reason::QuotaExceeded,
+        ) => Some(AttemptFailure::Denied),
         (Outcome::Refused, _) => Some(AttemptFailure::Refused),
         (Outcome::Committed | Outcome::Rejected | Outcome::Valid, _) => None,
     }

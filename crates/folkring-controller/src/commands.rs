@@ -41,6 +41,7 @@ pub fn execute_command(map: &mut ClusterMap, command: AdminCommand, now: UnixMil
         AdminCommand::MoveSlots { first_slot, last_slot, shard_id } => {
             move_slots(&mut next, first_slot, last_slot, shard_id)?
         }
+        AdminCommand::ChangeControls(command) => next.change_controls(command)?,
         // The leader removes the jump before it executes commands.
         AdminCommand::ConfirmTime => {}
     }

@@ -54,6 +54,11 @@ impl Service {
                 request.command_json
             ))
         })?;
+        if matches!(command, AdminCommand::ChangeControls(_)) {
+            return Err(ApiError::invalid_argument(
+                "command_json cannot change the controls; call HaltMarket, SuspendMember, SetQuota or their inverses",
+            ));
+        }
         self.confirm_caller(caller).await?;
         self.execute_command(command).await
     }
@@ -88,7 +93,7 @@ impl Service {
         self.execute_command(command).await
     }
 
-    async fn execute_command(&self, command: AdminCommand) -> ApiResult<v1::AdminResult> {
+    pub async fn execute_command(&self, command: AdminCommand) -> ApiResult<v1::AdminResult> {
         read_core!(let ReadResponse::Admin { map_version } = self, ReadRequest::Admin(command));
         // The command has committed either way. Waiting lets the caller's next request here see its effect.
         self.wait_for_map(map_version).await;

@@ -73,6 +73,7 @@ impl Service {
         if !is_confirmed {
             let nodes = status.machines.iter_mut().flat_map(|machine| &mut machine.nodes);
             nodes.for_each(|node| node.counters.clear());
+            status.controls = None;
         }
         Ok(status)
     }

@@ -67,7 +67,7 @@ pub fn get_http_status(outcome: Outcome, reason: Reason) -> StatusCode {
         (Outcome::Unknown, _) => StatusCode::GATEWAY_TIMEOUT,
         (_, Reason::Unauthenticated) => StatusCode::UNAUTHORIZED,
         (_, Reason::PermissionDenied) => StatusCode::FORBIDDEN,
-        (_, Reason::Overloaded) => StatusCode::TOO_MANY_REQUESTS,
+        (_, Reason::Overloaded | Reason::QuotaExceeded) => StatusCode::TOO_MANY_REQUESTS,
         (Outcome::Refused, _) => StatusCode::SERVICE_UNAVAILABLE,
         (_, Reason::RequestTooLarge) => StatusCode::PAYLOAD_TOO_LARGE,
         (_, Reason::InvalidArgument | Reason::DuplicateOffer) => StatusCode::BAD_REQUEST,

@@ -1,8 +1,8 @@
 //! Per-subject counters and stream limits, so that a fleet can see its own results and cannot take all streams.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use folkring_api::v1::Reason;
@@ -10,9 +10,10 @@ use folkring_book::{Revision, Subject, UnixMillis, WriteResult};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::auth::Caller;
 use crate::error::{ApiError, ApiResult};
 use crate::metrics::{LATENCY_BUCKETS_S, OperationKind};
-use crate::statistics::{FeedState, FleetCounts, Statistics};
+use crate::statistics::{FeedState, FleetCounts, Statistics, TraderCounters, TraderRegistry};
 
 /// Further subjects are served but not listed.
 pub const MAX_LISTED_FLEET_COUNT: usize = 10_000;
@@ -37,6 +38,8 @@ pub struct Fleet {
     latency_sum_us: AtomicU64,
     /// A ring buffer. An unused entry is 0.
     recent_loop_revisions: [AtomicU64; RECENT_LOOP_COUNT],
+    /// Set before the first write of an offer.
+    trader: OnceLock<Arc<TraderCounters>>,
     /// The last revision sent on each feed stream.
     feed_positions: Mutex<Vec<std::sync::Weak<AtomicU64>>>,
     buffered_byte_count: AtomicUsize,
@@ -52,6 +55,7 @@ impl Default for Fleet {
             latency_counts: Default::default(),
             latency_sum_us: AtomicU64::new(0),
             recent_loop_revisions: Default::default(),
+            trader: OnceLock::new(),
             feed_positions: Mutex::default(),
             buffered_byte_count: AtomicUsize::new(0),
             unread_byte_count: AtomicUsize::new(0),
@@ -65,6 +69,8 @@ impl Fleet {
     pub fn count_result(&self, kind: OperationKind, reason: Reason) {
         if kind == OperationKind::Propose {
             self.count_proposals(reason, 1);
+        } else if let Some(trader) = self.trader.get().filter(|_| kind.is_trader_write()) {
+            trader.count_result(kind, reason);
         }
     }
 
@@ -168,6 +174,7 @@ impl Drop for BufferReservation {
 
 pub struct FleetRegistry {
     fleets: Mutex<BTreeMap<Subject, Arc<Fleet>>>,
+    pub traders: TraderRegistry,
     /// The last revision of the feed, from which lags are measured.
     feed_revision: AtomicU64,
     /// That of the last backup which was reported to this process.
@@ -179,6 +186,7 @@ impl Default for FleetRegistry {
     fn default() -> Self {
         Self {
             fleets: Mutex::default(),
+            traders: TraderRegistry::default(),
             feed_revision: AtomicU64::new(0),
             backup_time: Mutex::default(),
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
@@ -197,12 +205,21 @@ impl FleetRegistry {
         fleets.entry(subject.clone()).or_default().clone()
     }
 
+    /// Lists the caller's subject as a trader, if it is not listed yet.
+    #[inline]
+    pub fn register_trader<'a>(&self, caller: &'a Caller) -> &'a TraderCounters {
+        let is_member = caller.claims.member_id.is_some();
+        caller.fleet.trader.get_or_init(|| self.traders.get_or_create(&caller.subject, is_member))
+    }
+
     pub fn set_feed_revision(&self, revision: Revision) {
         self.feed_revision.store(revision.0, Relaxed);
     }
 
     pub fn read_statistics(&self) -> Statistics {
-        self.read_fleet_statistics(self.fleets.lock().iter())
+        let mut statistics = self.read_fleet_statistics(self.fleets.lock().iter());
+        statistics.totals.traders = self.traders.read_counts(None);
+        statistics
     }
 
     /// Omits the subjects that have neither proposed a loop nor follow the feed.

@@ -138,6 +138,12 @@ impl Router {
             "RunAdminCommand" => call_command!(run_admin_command),
             "ReadBackup" => call_unary!(read_backup),
             "RevokeToken" => call_command!(revoke_token),
+            "GetControls" => call_unary!(get_controls),
+            "HaltMarket" => call_command!(halt_market),
+            "ResumeMarket" => call_command!(resume_market),
+            "SuspendMember" => call_command!(suspend_member),
+            "ResumeMember" => call_command!(resume_member),
+            "SetQuota" => call_command!(set_quota),
             "StreamSnapshot" => {
                 let chunks =
                     service.clone().stream_snapshot(caller.clone(), Message::decode(request)?).await?;

@@ -46,12 +46,16 @@ macro_rules! get_route {
     };
 }
 
-/// A route that passes its body to a method of [`Service`].
+/// A route that passes its body, which may be empty, and optionally the id in its path, to a method of [`Service`].
 macro_rules! post_route {
-    ($method:ident) => {
+    ($method:ident $(, $request:ty, $id_field:ident)?) => {
         post(async |service: SharedService, request: Request| {
-            let (caller, _, body) = read_request(request).await?;
-            let request = decode_body(&body)?;
+            let (caller, _uri, body) = read_request(request).await?;
+            let request = if body.is_empty() { Default::default() } else { decode_body(&body)? };
+            $(
+                let mut request: $request = request;
+                apply_path_id(&_uri, stringify!($id_field), &mut request.$id_field)?;
+            )?
             ApiResult::Ok(create_json_response(StatusCode::OK, &service.$method(&caller, request).await?))
         })
     };
@@ -62,6 +66,9 @@ type Route = (&'static str, &'static str, MethodRouter<Arc<Service>>);
 
 /// A key may contain slashes, whether or not they are percent-encoded.
 const KEYED_OFFER_PATH: &str = "/v1/members/{member_id}/offers/{*offer_key}";
+
+/// For a quota that time alone does not restore.
+const DEFAULT_RETRY_AFTER_S: u32 = 5;
 
 /// The routes of each HTTP method: the source of both the router and the OpenAPI description.
 pub fn list_routes() -> [(&'static str, Vec<Route>); 3] {
@@ -86,6 +93,19 @@ fn list_post_routes() -> Vec<Route> {
         ("/v1/offers/lookup", "GetOffers", post(look_up_offers)),
         ("/v1/cluster/commands", "RunAdminCommand", post_route!(run_admin_command)),
         ("/v1/tokens/revoke", "RevokeToken", post_route!(revoke_token)),
+        ("/v1/market/halt", "HaltMarket", post_route!(halt_market)),
+        ("/v1/market/resume", "ResumeMarket", post_route!(resume_market)),
+        (
+            "/v1/members/{member_id}/suspend",
+            "SuspendMember",
+            post_route!(suspend_member, v1::MemberRequest, member_id),
+        ),
+        (
+            "/v1/members/{member_id}/resume",
+            "ResumeMember",
+            post_route!(resume_member, v1::MemberRequest, member_id),
+        ),
+        ("/v1/quotas", "SetQuota", post_route!(set_quota)),
     ]
 }
 
@@ -114,6 +134,7 @@ fn list_get_routes() -> Vec<Route> {
         ("/v1/fleets", "GetFleetStatistics", get_route!(get_fleet_statistics)),
         ("/v1/activity", "GetActivity", get_route!(get_activity)),
         ("/v1/cluster", "GetClusterStatus", get_route!(get_cluster_status)),
+        ("/v1/controls", "GetControls", get_route!(get_controls)),
     ]
 }
 
@@ -175,7 +196,12 @@ fn create_write_route<T: DeserializeOwned + Send + 'static>(
 }
 
 fn create_write_response(result: v1::WriteResult) -> Response {
-    create_json_response(get_http_status(result.outcome(), result.reason()), &result)
+    let mut response = create_json_response(get_http_status(result.outcome(), result.reason()), &result);
+    if result.reason() == Reason::QuotaExceeded {
+        let retry_after_s = result.retry_after_s.unwrap_or(DEFAULT_RETRY_AFTER_S);
+        response.headers_mut().insert(header::RETRY_AFTER, retry_after_s.into());
+    }
+    response
 }
 
 /// Refuses the complete `response` of a read if the caller has too many unread ones.

@@ -14,6 +14,7 @@ mod background;
 mod backup;
 mod cluster_status;
 mod console;
+mod controls;
 mod core_link;
 mod error;
 mod feed;

@@ -45,7 +45,22 @@ impl From<&Operation> for OperationKind {
 }
 
 impl OperationKind {
-    fn as_str(self) -> &'static str {
+    pub const ALL: [Self; 8] = [
+        Self::Post,
+        Self::Edit,
+        Self::Fill,
+        Self::Cancel,
+        Self::CancelAll,
+        Self::Propose,
+        Self::DryRun,
+        Self::Put,
+    ];
+
+    pub fn is_trader_write(self) -> bool {
+        !matches!(self, Self::Propose | Self::DryRun)
+    }
+
+    pub fn as_str(self) -> &'static str {
         ["post", "edit", "fill", "cancel", "cancel_all", "propose", "dry_run", "put"][self as usize]
     }
 }

@@ -11,6 +11,7 @@ use folkring_host::addresses::format_endpoint;
 use folkring_host::status::ClusterState;
 use folkring_host::token::get_unix_time_ms;
 use folkring_wire::Role;
+use folkring_wire::map::Controls;
 use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -24,9 +25,12 @@ use crate::Service;
 use crate::auth::Caller;
 use crate::error::ApiResult;
 use crate::metrics::{LATENCY_BUCKETS_S, add_metric, create_registry};
+use crate::statistics::Statistics;
 
 type Series<M> = Family<Vec<(&'static str, String)>, M>;
 type FloatGauge = Gauge<f64, AtomicU64>;
+
+const HALT_HELP: &str = "1 while the market is halted";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum ScrapeScope {
@@ -44,10 +48,13 @@ impl Service {
         if statistics.as_ref().is_err_and(|error| error.reason == v1::Reason::Unavailable) {
             return Ok(encode_metrics(registry));
         }
-        add_fleet_metrics(registry, statistics?.list_fleets());
+        add_subject_metrics(registry, &statistics?);
         add_metric::<Gauge>(registry, "revision", "Last revision in the feed")
             .set(self.feed.get_last_revision().0 as i64);
+        let map = self.core.view.borrow().map.clone();
+        add_metric::<Gauge>(registry, "market_halted", HALT_HELP).set(map.controls().is_halted.into());
         if caller.can_monitor() {
+            add_control_metrics(registry, map.controls());
             let values: Series<Gauge> =
                 add_metric(registry, "gateway_value", "Counters and gauges of the gateway node");
             for (name, value) in self.core.list_counters().await {
@@ -73,6 +80,13 @@ impl Service {
             );
             let status = status?;
             add_state_metrics(registry, &status);
+            if status.controls.is_some() {
+                let (registry, map) =
+                    (registry.sub_registry_with_prefix("cluster"), self.core.view.borrow().map.clone());
+                add_metric::<Gauge>(registry, "market_halted", HALT_HELP)
+                    .set(map.controls().is_halted.into());
+                add_control_metrics(registry, map.controls());
+            }
             add_machine_metrics(registry, &status.machines);
             add_node_metrics(registry, status.machines);
             // The health matters most when the statistics are unavailable too.
@@ -84,7 +98,7 @@ impl Service {
             })
         };
         if let Some(statistics) = statistics {
-            add_fleet_metrics(registry.sub_registry_with_prefix("cluster"), statistics.list_fleets());
+            add_subject_metrics(registry.sub_registry_with_prefix("cluster"), &statistics);
         }
         Ok(encode_metrics(registry))
     }
@@ -169,6 +183,38 @@ fn add_node_metrics(registry: &mut Registry, machines: Vec<v1::MachineStatus>) {
             }
         }
     }
+}
+
+fn add_control_metrics(registry: &mut Registry, controls: &Controls) {
+    add_metric::<Gauge>(registry, "suspended_members", "Members that are suspended")
+        .set(controls.suspended_members.len() as i64);
+    add_metric::<FloatGauge>(registry, "quota_open_offers_per_member", "The most open offers of a member")
+        .set(controls.open_offers_per_member.map_or(f64::INFINITY, f64::from));
+    let rates: Series<Gauge> =
+        add_metric(registry, "quota_writes_per_second", "The quota of each subject that has one");
+    for (subject, &rate) in &controls.write_rates {
+        rates.get_or_create(&vec![("subject", subject.to_string())]).set(rate.into());
+    }
+}
+
+fn add_subject_metrics(registry: &mut Registry, statistics: &Statistics) {
+    let committed_counts: Series<Counter> =
+        add_metric(registry, "trader_committed", "Committed writes by trader and operation");
+    let reason_counts: Series<Counter> =
+        add_metric(registry, "trader_not_committed", "Other writes by trader and reason");
+    for trader in statistics.list_traders() {
+        for (series, label, counts) in [
+            (&committed_counts, "operation", trader.operation_counts),
+            (&reason_counts, "reason", trader.reason_counts),
+        ] {
+            for (value, count) in counts {
+                series
+                    .get_or_create(&vec![("subject", trader.subject.clone()), (label, value)])
+                    .inc_by(count);
+            }
+        }
+    }
+    add_fleet_metrics(registry, statistics.list_fleets());
 }
 
 fn add_fleet_metrics(registry: &mut Registry, fleets: Vec<v1::FleetStatistics>) {

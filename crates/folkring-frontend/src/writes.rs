@@ -82,6 +82,9 @@ impl Service {
             None => caller.check_proposal_access()?,
         }
         let kind = OperationKind::from(&operation);
+        if kind.is_trader_write() {
+            self.fleets.register_trader(caller);
+        }
         let request = WriteRequest { subject: caller.subject.clone(), request_id, operation };
         let prepared = PreparedWrite::new(request, buffer)
             .map(|write| write.with_authorization(caller.get_authorization()));
@@ -177,6 +180,8 @@ impl Service {
         self.metrics.undecoded_refusal_count.inc_by(write_count);
         if group.class == WriteClass::Proposal {
             caller.fleet.count_proposals(v1::Reason::Overloaded, write_count);
+        } else {
+            self.fleets.register_trader(caller).count_failures(v1::Reason::Overloaded, write_count);
         }
     }
 

@@ -9,12 +9,16 @@ mod tests;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use folkring_api::v1;
 use folkring_wire::map::REPLICA_COUNT;
 use folkring_wire::{ClusterMap, Role};
 use serde::{Deserialize, Serialize};
 
+pub use self::conversion::describe_controls;
 pub use self::diagnosis::format_bytes;
 pub use self::observation::{Observation, SequencerViews};
+
+const MAX_LISTED_CONTROL_COUNT: usize = 100;
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -52,6 +56,8 @@ pub struct ClusterStatus {
     pub problems: Vec<String>,
     /// `None` in a status that came through a gateway.
     pub slots: Option<SlotStatus>,
+    /// With the first `MAX_LISTED_CONTROL_COUNT` members and subjects.
+    pub controls: Option<v1::Controls>,
     pub machines: Vec<MachineStatus>,
 }
 

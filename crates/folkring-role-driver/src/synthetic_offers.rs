@@ -87,6 +87,7 @@ fn answer_check(check: Check) -> Answer {
             }
         }
         Check::Key { .. } => Answer::KeyAbsent,
+        Check::OpenOfferCount(_) => Answer::OpenOfferCount(0),
         Check::OpenOffers { .. } => Answer::OpenOffers(Vec::new()),
         Check::CachePage(_) => Answer::SlotNotOwned,
     }

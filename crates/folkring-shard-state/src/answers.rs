@@ -1,7 +1,9 @@
 //! The answers to a proxy's checks, all at the applied revision.
 
+use std::collections::BTreeMap;
+
 use folkring_book::store::{OfferRecord, StoredOffer, decode_terms};
-use folkring_book::{KeyHash, OfferId, Reopen, RequestKey, Revision, Slot, UnixMillis};
+use folkring_book::{KeyHash, MemberId, OfferId, Reopen, RequestKey, Revision, Slot, UnixMillis};
 use folkring_history::closed_keys::build_search_key;
 use folkring_history::decoding::decode_closed_offer;
 use folkring_history::keys::{build_closed_offer_key, build_id_index_key, build_result_key};
@@ -61,6 +63,8 @@ impl ShardState {
         let mut answers = Vec::with_capacity(3 * part.checks.len());
         let mut checks = decode_values::<Check>(&part.checks);
         let mut check_index = 0;
+        // A count takes time in proportion to the member's offers, and one member can fill a part with its posts.
+        let mut offer_counts = BTreeMap::new();
         loop {
             let group: SmallVec<[Check; PREFETCH_GROUP_SIZE]> =
                 checks.by_ref().take(PREFETCH_GROUP_SIZE).collect();
@@ -69,14 +73,15 @@ impl ShardState {
             }
             self.offers.prefetch_offers(group.iter().filter_map(|check| match *check {
                 Check::Leg { offer_id, .. } | Check::Offer(offer_id) => Some(offer_id),
-                Check::Id(_) | Check::Key { .. } | Check::OpenOffers { .. } | Check::CachePage(_) => None,
+                _ => None,
             }));
             for &check in &group {
                 let answer_offset = answers.len();
                 match self.find_record(check) {
                     Some(record) => append_offer_answer(&mut answers, check, record),
                     None => {
-                        let answer = self.answer_check(check, step_count, answer_offset, probes);
+                        let answer =
+                            self.answer_check(check, step_count, answer_offset, probes, &mut offer_counts);
                         append_value(&mut answers, &answer)
                     }
                 }
@@ -108,6 +113,7 @@ impl ShardState {
         step_count: usize,
         answer_offset: usize,
         probes: &mut Vec<IdProbe>,
+        offer_counts: &mut BTreeMap<MemberId, u64>,
     ) -> Answer {
         if !self.is_serving_slot(check.slot()) {
             return Answer::SlotNotOwned;
@@ -119,6 +125,10 @@ impl ShardState {
             Check::OpenOffers { member_id, limit } => {
                 let records = self.offers.list_open_offers(member_id).take(limit as usize);
                 Answer::OpenOffers(records.map(|record| (record.offer_id(), record.to_state())).collect())
+            }
+            Check::OpenOfferCount(member_id) => {
+                let count_offers = || self.offers.list_open_offers(member_id).count() as u64;
+                Answer::OpenOfferCount(*offer_counts.entry(member_id).or_insert_with(count_offers))
             }
             Check::CachePage(cursor) => {
                 Answer::CachePage(Box::new(self.build_cache_page(cursor, step_count)))

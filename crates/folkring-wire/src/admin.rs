@@ -5,7 +5,7 @@ use std::time::Duration;
 use folkring_book::{Slot, Subject, UnixMillis};
 use serde::{Deserialize, Serialize};
 
-use crate::map::MachineAddress;
+use crate::map::{ControlCommand, MachineAddress};
 use crate::{MachineId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +53,7 @@ pub enum AdminCommand {
     },
     /// Accepts a forward jump of the clocks at once.
     ConfirmTime,
+    ChangeControls(ControlCommand),
 }
 
 impl AdminCommand {

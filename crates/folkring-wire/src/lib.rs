@@ -13,6 +13,7 @@ pub mod map;
 pub mod message;
 pub mod order;
 pub mod query;
+pub mod quota;
 pub mod recovery;
 pub mod reply_size;
 pub mod report;

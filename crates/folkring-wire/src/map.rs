@@ -1,5 +1,6 @@
 //! The cluster map: machines, nodes, their links, and the owner of each slot. The log replicates it.
 
+mod controls;
 mod extension;
 mod layout;
 mod revocation;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use folkring_book::{SLOT_COUNT, Slot, define_id};
 use serde::{Deserialize, Serialize};
 
+pub use self::controls::{ControlChange, ControlCommand, Controls};
 pub use self::extension::MapExtension;
 pub use self::layout::{Layout, Load, Plan};
 pub use self::revocation::{Authorization, Revocations, TokenIdentity, compute_fingerprint};

@@ -21,6 +21,9 @@ pub struct PreparedWrite {
     pub authorization: Authorization,
     /// From the last [`Response::TooManyWants`], or 0.
     pub reply_want_count: u16,
+    /// The proxy sets it for a post or a put while a quota limits open offers. The member's count is then the last check.
+    #[serde(skip)]
+    pub counts_open_offers: bool,
 }
 
 impl PreparedWrite {
@@ -29,7 +32,13 @@ impl PreparedWrite {
         request.check_structure()?;
         let body_hash = request.operation.compute_body_hash(buffer);
         let digest = RequestDigest { key: request.compute_key(), body_hash };
-        Ok(Self { digest, request, authorization: Authorization::default(), reply_want_count: 0 })
+        Ok(Self {
+            digest,
+            request,
+            authorization: Authorization::default(),
+            reply_want_count: 0,
+            counts_open_offers: false,
+        })
     }
 
     #[inline]

@@ -59,6 +59,8 @@ pub enum Check {
     CachePage(PageCursor),
     /// Gives `Key` or `KeyAbsent`. `reopen` is that of a put, and `None` for a lookup.
     Key { key: KeyHash, reopen: Option<Reopen> },
+    /// Gives `OpenOfferCount`.
+    OpenOfferCount(MemberId),
 }
 
 /// Offers are reported in their current state, also when closed.
@@ -95,6 +97,7 @@ pub enum Answer {
     },
     KeyAbsent,
     Key(Box<KeyRecord>),
+    OpenOfferCount(u64),
 }
 
 /// The latest offer of a key.
@@ -180,7 +183,7 @@ impl Check {
             Self::Id(key) => key.slot,
             Self::Key { key, .. } => key.slot,
             Self::Leg { offer_id, .. } | Self::Offer(offer_id) => offer_id.slot(),
-            Self::OpenOffers { member_id, .. } => member_id.slot(),
+            Self::OpenOffers { member_id, .. } | Self::OpenOfferCount(member_id) => member_id.slot(),
             Self::CachePage(cursor) => cursor.first_id.slot(),
         }
     }

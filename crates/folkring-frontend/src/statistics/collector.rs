@@ -191,8 +191,12 @@ impl Collector {
             total.stream_count += state.stream_count;
             total.lag_revisions = total.lag_revisions.max(state.lag_revisions);
         }
-        let Totals { fleets, backup_time } = &self.ledger.totals;
-        let totals = Totals { fleets: select_entries(fleets, &subject).collect(), backup_time: *backup_time };
+        let Totals { fleets, backup_time, traders } = &self.ledger.totals;
+        let totals = Totals {
+            fleets: select_entries(fleets, &subject).collect(),
+            backup_time: *backup_time,
+            traders: select_entries(traders, &subject).collect(),
+        };
         outbox.push((sender, StatisticsMessage::Answer { tag, statistics: Statistics { totals, feeds } }));
     }
 }

@@ -13,8 +13,9 @@ mod task;
 #[cfg(test)]
 mod tests;
 mod totals;
+mod traders;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_api::v1::{self, Reason};
 use folkring_book::Subject;
@@ -22,9 +23,11 @@ use folkring_book::Subject;
 pub use self::message::{FeedState, Statistics, StatisticsMessage};
 pub use self::task::{StatisticsHandle, StatisticsLink, create_task};
 pub use self::totals::FleetCounts;
+pub use self::traders::{TraderCounters, TraderRegistry};
 use crate::Service;
 use crate::auth::Caller;
 use crate::error::{ApiError, ApiResult};
+use crate::fleets::REASON_CAPACITY;
 use crate::metrics::LATENCY_BUCKETS_S;
 
 impl Service {
@@ -33,8 +36,9 @@ impl Service {
         caller: &Caller,
         request: v1::GetFleetStatisticsRequest,
     ) -> ApiResult<v1::FleetStatisticsList> {
-        let fleets = self.read_statistics(caller, request.whole_cluster).await?.list_fleets();
-        Ok(v1::FleetStatisticsList { fleets, latency_bounds_s: LATENCY_BUCKETS_S.into() })
+        let statistics = self.read_statistics(caller, request.whole_cluster).await?;
+        let (fleets, traders) = (statistics.list_fleets(), statistics.list_traders());
+        Ok(v1::FleetStatisticsList { fleets, traders, latency_bounds_s: LATENCY_BUCKETS_S.into() })
     }
 
     /// The result has every fleet for an admin or a monitor, and exactly the caller's own for other roles.
@@ -51,7 +55,11 @@ impl Service {
         }
         let mut statistics = match &own_subject {
             _ if is_whole_cluster => self.statistics.fetch_statistics(own_subject.clone()).await?,
-            Some(subject) => self.fleets.read_fleet_statistics([(subject, &caller.fleet)]),
+            Some(subject) => {
+                let mut statistics = self.fleets.read_fleet_statistics([(subject, &caller.fleet)]);
+                statistics.totals.traders = self.fleets.traders.read_counts(Some(subject));
+                statistics
+            }
             None => self.fleets.read_statistics(),
         };
         if let Some(subject) = own_subject {
@@ -61,7 +69,19 @@ impl Service {
     }
 }
 
+/// Omits the unspecified reason and those without a count.
+fn name_reason_counts(counts: [u64; REASON_CAPACITY]) -> BTreeMap<String, u64> {
+    let counts = (0..).zip(counts).skip(1).filter(|(_, count)| *count > 0);
+    counts
+        .filter_map(|(number, count)| Some((Reason::try_from(number).ok()?.as_str_name().to_owned(), count)))
+        .collect()
+}
+
 impl Statistics {
+    pub fn list_traders(&self) -> Vec<v1::TraderStatistics> {
+        self.totals.traders.iter().map(|(subject, counts)| counts.describe_trader(subject)).collect()
+    }
+
     pub fn list_fleets(&self) -> Vec<v1::FleetStatistics> {
         let subjects = BTreeSet::from_iter(self.totals.fleets.keys().chain(self.feeds.keys()));
         subjects.into_iter().map(|subject| self.describe_fleet(subject)).collect()
@@ -71,16 +91,12 @@ impl Statistics {
         let counts = self.totals.fleets.get(subject).cloned().unwrap_or_default();
         let feed = self.feeds.get(subject).copied().unwrap_or_default();
         let cleared_count = counts.proposal_counts[Reason::Unspecified as usize];
-        let reason_counts = (0..).zip(counts.proposal_counts).skip(1).filter(|(_, count)| *count > 0);
-        let reason_counts = reason_counts.filter_map(|(number, count)| {
-            Some((Reason::try_from(number).ok()?.as_str_name().to_owned(), count))
-        });
         v1::FleetStatistics {
             subject: subject.to_string(),
             proposal_count: counts.count_proposals(),
             cleared_count,
             win_rate: cleared_count as f64 / counts.count_proposals().max(1) as f64,
-            reason_counts: reason_counts.collect(),
+            reason_counts: name_reason_counts(counts.proposal_counts),
             feed_lag_revisions: feed.lag_revisions,
             feed_stream_count: feed.stream_count,
             latency_counts: counts.latency_counts.into(),

@@ -14,13 +14,14 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::exchange::Exchange;
 use super::message::{Statistics, StatisticsMessage};
-use super::totals::Ledger;
+use super::totals::{FirstLedger, Ledger};
 use crate::core_link::CoreView;
 use crate::error::{ApiError, ApiResult};
 use crate::fleets::FleetRegistry;
 
 /// The name ends with the version of the format.
-const LEDGER_FILE_NAME: &str = "statistics-1";
+const LEDGER_FILE_NAME: &str = "statistics-2";
+const FIRST_LEDGER_FILE_NAME: &str = "statistics-1";
 /// Further input is discarded, like a message that the network has lost.
 const MAX_QUEUED_MESSAGE_COUNT: usize = 4096;
 
@@ -75,7 +76,8 @@ pub fn create_task(
     let (output_sender, outputs) = mpsc::channel(MAX_QUEUED_MESSAGE_COUNT);
     let task = async move {
         let path = node_directory.join(LEDGER_FILE_NAME);
-        let mut exchange = Exchange::new(Instant::now(), node_id, rand::random(), fleets, read_ledger(&path));
+        let mut exchange =
+            Exchange::new(Instant::now(), node_id, rand::random(), fleets, read_ledger(&node_directory));
         let saved_ledger = watch::Sender::new(exchange.completed_ledger().clone());
         tokio::spawn(save_ledgers(path.into(), saved_ledger.subscribe()));
         while !output_sender.is_closed() {
@@ -100,9 +102,11 @@ pub fn create_task(
 }
 
 /// A missing or damaged file gives an empty ledger, which any other gateway's copy supersedes.
-fn read_ledger(path: &Path) -> Ledger {
+fn read_ledger(directory: &Path) -> Ledger {
     let mut ledger = Ledger::default();
-    let _ = decode_frames(&std::fs::read(path).unwrap_or_default(), |value| ledger = value);
+    let read_file = |name| std::fs::read(directory.join(name)).unwrap_or_default();
+    let _ = decode_frames(&read_file(FIRST_LEDGER_FILE_NAME), |value: FirstLedger| ledger = value.into());
+    let _ = decode_frames(&read_file(LEDGER_FILE_NAME), |value| ledger = value);
     ledger
 }
 

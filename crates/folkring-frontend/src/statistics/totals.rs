@@ -9,6 +9,7 @@ use folkring_book::{Subject, UnixMillis};
 use folkring_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::traders::TraderCounts;
 use crate::fleets::{LATENCY_BUCKET_COUNT, MAX_LISTED_FLEET_COUNT, REASON_CAPACITY, RECENT_LOOP_COUNT};
 
 const RETAINED_SAMPLE_COUNT: usize = 8;
@@ -43,22 +44,37 @@ pub struct Totals {
     /// The time up to which the last reported backup holds every write. It is not a maximum, which one wrong clock
     /// would leave in the future.
     pub backup_time: Option<UnixMillis>,
+    pub traders: BTreeMap<Subject, TraderCounts>,
+}
+
+/// The entries of `current` that differ from `earlier`, less their earlier counts.
+fn subtract_entries<T: Clone + PartialEq>(
+    current: &BTreeMap<Subject, T>,
+    earlier: &BTreeMap<Subject, T>,
+    combine_counts: impl Fn(&mut T, &T, fn(u64, u64) -> u64),
+) -> BTreeMap<Subject, T> {
+    let changed = current.iter().filter(|&(subject, counts)| earlier.get(subject) != Some(counts));
+    let increases = changed.map(|(subject, counts)| {
+        let mut increase = counts.clone();
+        earlier.get(subject).inspect(|earlier| combine_counts(&mut increase, earlier, u64::saturating_sub));
+        (subject.clone(), increase)
+    });
+    increases.collect()
+}
+
+/// `None` for a new subject if the list is full.
+fn get_listed_entry<T: Default>(entries: &mut BTreeMap<Subject, T>, subject: Subject) -> Option<&mut T> {
+    (entries.len() < MAX_LISTED_FLEET_COUNT || entries.contains_key(&subject))
+        .then(|| entries.entry(subject).or_default())
 }
 
 impl Totals {
     fn compute_increase(&self, earlier: &Self) -> Self {
-        let changed =
-            self.fleets.iter().filter(|&(subject, counts)| earlier.fleets.get(subject) != Some(counts));
-        let fleets = changed.map(|(subject, counts)| {
-            let mut increase = counts.clone();
-            earlier
-                .fleets
-                .get(subject)
-                .inspect(|earlier| increase.combine_counts(earlier, u64::saturating_sub));
-            (subject.clone(), increase)
-        });
-        let backup_time = self.backup_time.filter(|_| self.backup_time != earlier.backup_time);
-        Self { fleets: fleets.collect(), backup_time }
+        Self {
+            fleets: subtract_entries(&self.fleets, &earlier.fleets, FleetCounts::combine_counts),
+            backup_time: self.backup_time.filter(|_| self.backup_time != earlier.backup_time),
+            traders: subtract_entries(&self.traders, &earlier.traders, TraderCounts::combine_counts),
+        }
     }
 }
 
@@ -80,9 +96,18 @@ pub struct Increase {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     pub totals: Totals,
-    /// Proposals and backups. Of two copies, the one with more is kept.
+    /// Proposals, writes and backups. Of two copies, the one with more is kept.
     pub event_count: u64,
     positions: BTreeMap<NodeId, Position>,
+}
+
+/// A [`Ledger`] in the first format of its file, which has no traders.
+pub type FirstLedger = (BTreeMap<Subject, FleetCounts>, Option<UnixMillis>, u64, BTreeMap<NodeId, Position>);
+
+impl From<FirstLedger> for Ledger {
+    fn from((fleets, backup_time, event_count, positions): FirstLedger) -> Self {
+        Self { totals: Totals { fleets, backup_time, traders: BTreeMap::new() }, event_count, positions }
+    }
 }
 
 impl Ledger {
@@ -98,14 +123,14 @@ impl Ledger {
         self.positions.insert(gateway, end);
         self.event_count += u64::from(totals.backup_time.is_some());
         self.totals.backup_time = totals.backup_time.or(self.totals.backup_time);
+        for (subject, increase) in totals.traders {
+            let Some(counts) = get_listed_entry(&mut self.totals.traders, subject) else { continue };
+            self.event_count += increase.count_writes();
+            counts.combine_counts(&increase, u64::saturating_add);
+        }
         for (subject, increase) in totals.fleets {
-            if self.totals.fleets.len() >= MAX_LISTED_FLEET_COUNT
-                && !self.totals.fleets.contains_key(&subject)
-            {
-                continue;
-            }
+            let Some(counts) = get_listed_entry(&mut self.totals.fleets, subject) else { continue };
             self.event_count += increase.count_proposals();
-            let counts = self.totals.fleets.entry(subject).or_default();
             counts.combine_counts(&increase, u64::saturating_add);
             counts.recent_loop_revisions.extend(increase.recent_loop_revisions);
             while counts.recent_loop_revisions.len() > RECENT_LOOP_COUNT {

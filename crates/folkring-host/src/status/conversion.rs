@@ -1,6 +1,7 @@
 //! Converts a [`ClusterStatus`] to and from the API's message, which has no paths or processes.
 
 use folkring_api::v1;
+use folkring_wire::map::Controls;
 
 use super::{ClusterState, ClusterStatus, MachineStatus, NodeStatus};
 
@@ -32,7 +33,7 @@ macro_rules! convert_status {
 
 convert_status!(
     ClusterStatus,
-    fields: [summary, revision, map_version, endpoints, problems],
+    fields: [summary, revision, map_version, endpoints, problems, controls],
     lists: [machines],
     state: state
 );
@@ -50,4 +51,21 @@ convert_status!(
 /// A state that a later release has added does not count as healthy.
 fn parse_state(name: &str) -> ClusterState {
     ClusterState::ALL.into_iter().find(|state| state.as_str() == name).unwrap_or(ClusterState::Degraded)
+}
+
+/// Lists at most `max_count` members, and as many subjects.
+pub fn describe_controls(controls: &Controls, max_count: usize) -> v1::Controls {
+    let Controls { is_halted, suspended_members, write_rates, open_offers_per_member } = controls;
+    v1::Controls {
+        market_halted: *is_halted,
+        suspended_member_ids: suspended_members.iter().take(max_count).map(|member_id| member_id.0).collect(),
+        suspended_member_count: suspended_members.len() as u32,
+        writes_per_s: write_rates
+            .iter()
+            .take(max_count)
+            .map(|(subject, &rate)| (subject.to_string(), rate))
+            .collect(),
+        limited_subject_count: write_rates.len() as u32,
+        open_offers_per_member: *open_offers_per_member,
+    }
 }

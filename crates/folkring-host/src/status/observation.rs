@@ -86,6 +86,7 @@ impl Observation {
             map_version: map.version,
             problems,
             slots: Some(map.into()),
+            controls: Some(super::describe_controls(map.controls(), super::MAX_LISTED_CONTROL_COUNT)),
             machines,
             ..ClusterStatus::default()
         }

@@ -26,13 +26,16 @@ pub struct MapExtension {
     pub time_jump: Option<super::TimeJump>,
     #[serde(skip)]
     pub wide: super::WideLayout,
-    /// The version of the last map that halted the market, suspended a member or revoked a token. The leader returns
-    /// candidates that a proxy decided under an older map.
+    /// The version of the last map that changed `controls`; see [`super::ClusterMap::get_admission_version`].
     #[serde(skip)]
     pub admission_version: u64,
     /// A replica that has applied a map with this flag has applied only stable entries since.
     #[serde(skip)]
     pub has_stable_prefix: bool,
+    #[serde(skip)]
+    pub controls: super::Controls,
+    #[serde(skip)]
+    pub control_command_ids: super::controls::CommandIds,
 }
 
 /// Defines the struct that stores the listed fields of [`MapExtension`], in their order.
@@ -60,6 +63,8 @@ define_stored_fields!(Format5Fields {
     wide: super::WideLayout,
     admission_version: u64,
     has_stable_prefix: bool,
+    controls: super::Controls,
+    control_command_ids: super::controls::CommandIds,
 });
 
 /// To change a released layout, freeze its variant's type and append another variant.

@@ -36,10 +36,11 @@ impl Task {
 
     /// A cancel-all needs both of its ids checked at one revision. With a reservation from a shard and an older
     /// absence of the completion, a retry would close offers that were posted after the result. Likewise, an
-    /// adoption needs its key and its offer at one revision.
+    /// adoption needs its key and its offer at one revision, and a count of open offers needs that of the id.
     pub fn can_use_cache(&self) -> bool {
         let Self::Write(write) = self else { return true };
         match &write.request.operation {
+            _ if write.counts_open_offers => false,
             Operation::CancelAll { .. } => false,
             Operation::Put(put) => put.adopt_offer_id.is_none(),
             _ => true,
@@ -92,7 +93,7 @@ impl Task {
             }
             Operation::Put(ref put) => {
                 visit(Check::Key { key: put.compute_key_hash(), reopen: Some(put.reopen) });
-                put.adopt_offer_id.into_iter().map(Check::Offer).for_each(visit);
+                put.adopt_offer_id.into_iter().map(Check::Offer).for_each(&mut visit);
             }
             Operation::CancelAll { member_id } => {
                 visit(Check::OpenOffers { member_id, limit: settings.cancel_all_chunk_size });
@@ -103,6 +104,11 @@ impl Task {
                     visit(Check::Leg { offer_id: leg.offer_id, want_index: leg.want_index });
                 }
             }
+        }
+        if write.counts_open_offers
+            && let Some(member_id) = write.request.operation.member_id()
+        {
+            visit(Check::OpenOfferCount(member_id));
         }
     }
 }
