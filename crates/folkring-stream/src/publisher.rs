@@ -10,7 +10,7 @@ use std::time::Duration;
 use folkring_book::Revision;
 use folkring_flow::catch_up::{CatchUpBudget, Credit, compute_budget_bytes};
 use folkring_role::Context;
-use folkring_wire::batch::{CommittedBatch, Control, Position, Projection, SliceIndex};
+use folkring_wire::batch::{CommittedBatch, Control, LogGeneration, Position, Projection, SliceIndex};
 use folkring_wire::map::SlotSet;
 use folkring_wire::stream::{PublisherMessage, SubscriberMessage};
 use folkring_wire::{Instant, Message, NodeId, Role};
@@ -254,11 +254,8 @@ impl Publisher {
                 return true;
             }
             subscription.send_confirmation(context, subscriber, &self.buffer, &self.tail);
-            // A gateway holds back each batch until it is stable. Subscribers to slices supply no gateway.
-            if subscription.sent_stable_revision < self.stable_revision
-                && subscription.slots.is_none()
-                && !self.defers_confirmations
-            {
+            // A gateway or a replica holds back each batch until it is stable.
+            if subscription.sent_stable_revision < self.stable_revision && !self.defers_confirmations {
                 (subscription.needs_heartbeat, subscription.last_batch_at) = (true, None);
             }
             let message = subscription.build_message(
@@ -370,7 +367,8 @@ impl Subscription {
                 .filter(|next| contains_slots(next.slots.as_deref(), self.slots.as_ref()))
         };
         if *sent_index < end.index && get_batch_after(*sent_index).is_none() {
-            return Some(PublisherMessage::TooOld { subscription_id });
+            let generation = LogGeneration::from_index(end.index);
+            return Some(PublisherMessage::TooOld { subscription_id, generation, stable_revision });
         }
         let window_end =
             buffer.get_byte_offset(self.acknowledged_index) + context.settings.stream_window_bytes as u64;

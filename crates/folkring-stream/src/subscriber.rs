@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use folkring_book::Revision;
 use folkring_role::{Context, Pacer};
-use folkring_wire::batch::{CommittedBatch, Control, Position};
+use folkring_wire::batch::{CommittedBatch, Control, LogGeneration, Position};
 use folkring_wire::map::{LogSource, SlotSet};
 use folkring_wire::stream::{PublisherMessage, SubscriberMessage};
 use folkring_wire::{Instant, Message, NodeId, ShardId};
@@ -131,7 +131,7 @@ impl Subscriber {
 
     /// Discards queued events and subscribes again, for example with other slots after a map change.
     pub fn restart_at(&mut self, position: Option<Position>, slice: Option<(ShardId, SlotSet)>) {
-        self.position = position;
+        (self.position, self.stable_revision) = (position, Revision(0));
         (self.shard_id, self.slots) = slice.unzip();
         self.events.clear();
         self.tail.clear_batches();
@@ -237,7 +237,7 @@ impl Subscriber {
         let (PublisherMessage::Batches { subscription_id, .. }
         | PublisherMessage::Tail { subscription_id, .. }
         | PublisherMessage::Confirmed { subscription_id, .. }
-        | PublisherMessage::TooOld { subscription_id }) = message;
+        | PublisherMessage::TooOld { subscription_id, .. }) = message;
         if let Some(index) = self.silent_links.iter().position(|link| link.subscription_id == subscription_id)
         {
             let link = self.silent_links.swap_remove(index);
@@ -274,6 +274,13 @@ impl Subscriber {
         } = message
         else {
             context.count_event("stream_position_too_old");
+            // A replica applies fetched batches as it catches up. One generation has only one log.
+            if let PublisherMessage::TooOld { generation, stable_revision, .. } = message
+                && let Some(position) = self.position
+                && LogGeneration::from_index(position.index) == generation
+            {
+                self.stable_revision = self.stable_revision.max(stable_revision.min(position.revision));
+            }
             self.links = [None, None];
             self.silent_links.clear();
             self.current_at = None;

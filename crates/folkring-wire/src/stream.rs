@@ -4,7 +4,7 @@ use folkring_book::Revision;
 use serde::{Deserialize, Serialize};
 
 use crate::ShardId;
-use crate::batch::{CommittedBatch, Position};
+use crate::batch::{CommittedBatch, LogGeneration, Position};
 use crate::map::SlotSet;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,8 +41,9 @@ pub enum PublisherMessage {
         /// The publisher's log is [stable](crate::certification::Durability) up to this revision.
         stable_revision: Revision,
     },
-    /// The publisher does not hold the next batch with all requested slots, and has dropped the subscription.
-    TooOld { subscription_id: u64 },
+    /// The publisher does not hold the next batch with all requested slots, and has dropped the subscription. Its log ends
+    /// in `generation`, and is stable up to `stable_revision`.
+    TooOld { subscription_id: u64, generation: LogGeneration, stable_revision: Revision },
     /// Sequencer to machine log: entries of the last of `terms` that may never commit. See [`Tail`].
     Tail { subscription_id: u64, terms: CommittedTerms, batches: Vec<CommittedBatch> },
     /// The tail is committed up to `position`. The `Batches` that follows counts those entries as sent.
