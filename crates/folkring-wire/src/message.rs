@@ -203,7 +203,7 @@ pub enum Message {
     },
     /// Only opens the connection, or keeps it in use.
     Keepalive,
-    /// Leader to proxy, after `Map`: the batch had no effect, because its `map_version` lacks a revocation.
+    /// Leader to proxy, after `Map`: the batch had no effect, because its `map_version` is below the admission version.
     CertifyRefused(BatchName),
 
     /// Operator to every sequencer. The one with the longest log replies with `DisksAccepted`, and the others with `Status`.
@@ -235,6 +235,8 @@ pub enum Message {
     /// Leader to proxy: the shards that were not durable when a batch's `Verdicts` left have become so.
     Durability(crate::certification::Durability),
     Hint(crate::hints::HintMessage),
+    /// Between gateways.
+    Quota(crate::quota::QuotaMessage),
     /// Cache partition to proxy, in reply to `Validate`.
     CacheReply(CacheReply),
 
@@ -276,7 +278,7 @@ impl Message {
             | Self::ExpiryDue(_) => Channel::Bulk,
             Self::Health { nodes, .. } if nodes.is_empty() => Channel::Bulk,
             Self::Sequencer(message) => message.channel(),
-            Self::Shard(_) | Self::Hint(_) => Channel::Bulk,
+            Self::Shard(_) | Self::Hint(_) | Self::Quota(_) => Channel::Bulk,
             Self::Recover { request, .. } => request.channel(),
             Self::RecoveryReply { reply, .. } => reply.channel(),
             _ => Channel::Clearing,
