@@ -168,10 +168,14 @@ async fn copy_log(
 ) -> Result<Infallible> {
     // A log object of this release implies that the record exists.
     archive.record_end(Revision(0)).await?;
-    let mut buffer = LogBuffer::new(after_revision);
+    let (mut buffer, mut controls_version) = (LogBuffer::new(after_revision), None);
     loop {
         let (start_time, next_round) = (Instant::now(), tokio::time::sleep(interval));
-        let commit_revision = source.start_snapshot().await?.revision;
+        let start = source.start_snapshot().await?;
+        if controls_version.replace(start.controls_version) != Some(start.controls_version) {
+            archive.record_controls(source, &start).await?;
+        }
+        let commit_revision = start.revision;
         ensure!(
             buffer.last_revision() <= commit_revision,
             "the archive has revision {}, beyond the cluster's {commit_revision}",

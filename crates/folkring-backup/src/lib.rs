@@ -5,6 +5,7 @@
 
 mod archive;
 mod catalog;
+mod controls;
 mod end;
 mod epochs;
 mod follow;

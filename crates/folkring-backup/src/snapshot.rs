@@ -56,6 +56,7 @@ pub async fn write_snapshot(
     report_slots: impl Fn(u64),
 ) -> Result<Manifest> {
     let (start_time, prefix) = (std::time::Instant::now(), format_snapshot_prefix(start.revision));
+    archive.record_controls(source, start).await?;
     let writer = SnapshotWriter { source, archive, prefix, current_start: Mutex::new(start.clone()) };
     let (end_sender, end_receiver) = oneshot::channel();
     // Dropping the handle cancels the task.
@@ -137,7 +138,7 @@ impl SnapshotWriter<'_> {
     /// Reads a minimal page from every shard, so that those which are copied last still have the revision.
     async fn keep_revision_pinned(&self) -> Infallible {
         loop {
-            let BackupStart { revision, shard_slots } = self.current_start.lock().await.clone();
+            let BackupStart { revision, shard_slots, .. } = self.current_start.lock().await.clone();
             let pin_shard = async |slot: Slot| {
                 let (cursor, end_slot) = (ScanCursor { slot, key: (0, 0) }, Slot(slot.0 + 1));
                 let request = BackupRequest::Page { revision, cursor, end_slot, limit: 1 };

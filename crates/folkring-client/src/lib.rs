@@ -6,6 +6,7 @@
 mod book_follower;
 mod client;
 mod connection;
+mod controls;
 mod error;
 mod feed;
 mod follower;

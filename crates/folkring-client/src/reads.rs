@@ -103,6 +103,8 @@ impl Client {
         get_identity(GetIdentityRequest) -> Identity;
         /// Reports the machines and nodes of the cluster.
         get_cluster_status(GetClusterStatusRequest) -> ClusterStatus;
+        /// Reports the halt, the suspended members and the quotas.
+        get_controls(GetControlsRequest) -> Controls;
     }
 
     /// Returns a revision that includes every write acknowledged before the call.

@@ -32,8 +32,14 @@ impl Service {
         let data = match request {
             BackupRequest::Start => {
                 let revision = self.read_revision().await?;
-                let shard_slots = self.core.view.borrow().map.list_representative_slots();
-                encode_value(&BackupStart { revision, shard_slots })
+                let map = self.core.view.borrow().map.clone();
+                let (shard_slots, controls_version) =
+                    (map.list_representative_slots(), map.extension.admission_version);
+                encode_value(&BackupStart { revision, shard_slots, controls_version })
+            }
+            BackupRequest::Controls => {
+                self.confirm_caller(caller).await?;
+                encode_value(self.core.view.borrow().map.controls())
             }
             BackupRequest::Page { revision, cursor, end_slot, limit } => {
                 let scan = Scan { table: ScanTable::Backup, cursor, end_slot, limit };

@@ -143,7 +143,7 @@ impl Joins {
             let result = if is_failure(&result) {
                 result
             } else if confirmed_id < retry.check_id
-                || map.get_revocation_version() < revocation_version
+                || map.get_admission_version() < revocation_version
                 || map.is_authorization_outdated(retry.authorization, &retry.subject)
             {
                 WriteResult::Refused(Refusal::Unavailable)

@@ -102,7 +102,7 @@ impl Reads {
         let Some(read) = self.reads.get(&read_id) else { return };
         let result = match (response, &read.request) {
             (response @ Response::Revision { revocation_version, .. }, _)
-                if revocation_version > context.map().get_revocation_version() =>
+                if revocation_version > context.map().get_admission_version() =>
             {
                 context.count_event("gateway_reads_deferred_for_revocations");
                 return drop(self.deferred_responses.insert(read_id, response));

@@ -14,6 +14,7 @@
 mod backlog;
 mod cancel_all;
 mod candidate;
+mod controls;
 mod decision;
 mod lookup;
 mod partitions;
@@ -191,8 +192,9 @@ impl Proxy {
     fn admit_task(&mut self, context: &mut Context, task: Task, reply_to: Option<(Origin, u64)>) {
         // Earlier than the gateway's deadline, at which a refusal would become `UNKNOWN`.
         let deadline = context.now + context.settings.request_timeout() / 2;
-        let request =
+        let mut request =
             Box::new(RequestState { arrived_at: context.now, ..RequestState::new(task, reply_to, deadline) });
+        request.enable_offer_count(context.map().controls());
         let needs_read_revision = request.task.needs_read_revision();
         if needs_read_revision || self.backlog.is_empty() {
             self.start_attempt(context, request, needs_read_revision);
@@ -239,13 +241,14 @@ impl Proxy {
         if let Some(response) = request.check_want_limit() {
             return self.responder.respond(context, request, response);
         }
-        match decide_next_step(
-            &request,
-            self.commit_revision,
-            context.map().extension.time_jump,
-            context.wall_clock,
-        ) {
-            Decision::Certify => self.submitter.add_candidate_or_rival(context, request),
+        let map = context.map();
+        if request.enable_offer_count(map.controls()) {
+            return self.start_attempt(context, request, false);
+        }
+        let decision =
+            decide_next_step(&request, self.commit_revision, map.extension.time_jump, context.wall_clock);
+        match request.apply_controls(map.controls(), decision) {
+            Decision::Certify => self.submit_candidate(context, request),
             Decision::CertifyRejection { rejection, is_permanent } => {
                 self.submitter.add_candidate(context, request, Some((rejection, is_permanent)));
             }
@@ -268,7 +271,7 @@ impl Proxy {
             }
             Decision::CertifyWhenStable { offer_id, version } => {
                 if self.responder.is_stable(offer_id.slot(), version) {
-                    self.submitter.add_candidate(context, request, None);
+                    self.submit_candidate(context, request);
                 } else {
                     context.count_event("proxy_waits_for_stable_versions");
                     self.responder.defer_request(context, request, offer_id, version);

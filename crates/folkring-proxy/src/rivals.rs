@@ -5,16 +5,18 @@
 //! as a candidate in flight is stale if that one commits, and also if that one is stale. So it waits for that verdict and
 //! is then validated again. It waits only once, and the second validation decides it like any other.
 
-use folkring_book::{Operation, Proposal, VersionCheck};
+use folkring_book::{MemberId, Operation, Proposal, VersionCheck};
 use folkring_wire::task::Task;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::controls::OfferTally;
 use crate::request::{Request, RequestState};
 
-/// The loops of one batch of candidates, and the requests that wait for its verdicts.
+/// The loops and the counted posts of one batch of candidates, and the requests that wait for its verdicts.
 #[derive(Default)]
 pub(crate) struct Rivals {
     pub(crate) loop_hashes: FxHashSet<u64>,
+    pub(crate) offer_tallies: FxHashMap<MemberId, OfferTally>,
     pub(crate) requests: Vec<Request>,
 }
 

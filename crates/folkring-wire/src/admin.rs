@@ -63,6 +63,11 @@ impl AdminCommand {
             Self::RevokeToken { .. } | Self::RevokeSubject { .. } | Self::RevokeIssuedTokens { .. }
         )
     }
+
+    /// Whether the command decides which writes may commit. Its reply then waits for the shards without a timeout.
+    pub fn changes_admission(&self) -> bool {
+        self.is_revocation() || matches!(self, Self::ChangeControls(_))
+    }
 }
 
 /// The committed map version that reflects the command, or why the command is invalid. Commands are

@@ -19,6 +19,8 @@ pub enum BackupRequest {
     Log { after_revision: Revision },
     /// Tells the cluster that the archive holds every write from more than `age_ms` ago. It gives `()`.
     Completed { age_ms: u64 },
+    /// Gives the current `Controls`.
+    Controls,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub struct BackupStart {
     pub revision: Revision,
     /// One slot of each shard that has any.
     pub shard_slots: Vec<Slot>,
+    /// Rises with each change of the controls.
+    pub controls_version: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -51,6 +51,9 @@ pub fn get_advice(reason: Reason, message: &str) -> Option<&'static str> {
         Reason::OfferNotFound | Reason::NotOwner => {
             "`folkring offer list --member-id N` lists a member's offers."
         }
+        Reason::MarketHalted | Reason::MemberSuspended | Reason::QuotaExceeded => {
+            "An operator can see the controls with `folkring market status`."
+        }
         Reason::IdConflict => "Use a new id for a different request, or omit the id.",
         // A later position would omit changes of a feed, or keep fills that a restore has undone.
         Reason::RevisionExpired if message.contains("the oldest revision is") => {

@@ -1,6 +1,7 @@
 // The health in the header, and the cluster map. A large cluster is one cell per machine, grouped by failure domain;
 // only unhealthy machines and the selected one list their nodes.
 
+import { renderControls } from "./controls.js";
 import { createElement, formatNumber, replaceContent } from "./elements.js";
 
 const MAX_LISTED_MACHINE_COUNT = 8;
@@ -59,7 +60,9 @@ export function renderCluster(status) {
   const { state, summary, machines, problems } = status;
   const nodes = machines.flatMap((machine) => machine.nodes);
   const healthyCount = nodes.filter((node) => node.healthy).length;
-  renderHealth(state, `${summary}, ${healthyCount} of ${nodes.length} nodes healthy`, problems);
+  const halt = status.controls?.market_halted ? ", market halted" : "";
+  renderHealth(state, `${summary}, ${healthyCount} of ${nodes.length} nodes healthy${halt}`, problems);
+  renderControls(status.controls);
   const isLarge = machines.length > MAX_LISTED_MACHINE_COUNT;
   const selected = machines.filter((machine) => machine.machine_id === selectedMachineId);
   const unhealthy = ["failure", "waiting"].flatMap((name) => machines.filter((machine) => selectClass(machine) === name));

@@ -1,5 +1,6 @@
 // Proposals, latencies and rejections over all gateways. A solver receives only its own fleet.
 
+import { renderTraders } from "./controls.js";
 import { createTable, formatNumber, replaceContent } from "./elements.js";
 import { CounterWindow, renderTile } from "./rates.js";
 
@@ -22,7 +23,8 @@ function computeLatencyMs(boundsS, bucketRates, quantile) {
   return NaN;
 }
 
-export function renderFleets({ fleets, latency_bounds_s: boundsS }) {
+export function renderFleets({ fleets, traders, latency_bounds_s: boundsS }) {
+  renderTraders(traders);
   const sumFleets = (getValue) => fleets.reduce((sum, fleet) => sum + Number(getValue(fleet) ?? 0), 0);
   const [proposalRate, clearedRate] =
     countWindow.addSample([sumFleets((fleet) => fleet.proposal_count), sumFleets((fleet) => fleet.cleared_count)]);

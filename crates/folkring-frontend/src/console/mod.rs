@@ -6,7 +6,7 @@ use axum::routing::get;
 
 const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 /// Path, content type and content.
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("style.css")),
     ("/console/main.js", SCRIPT_TYPE, include_str!("main.js")),
@@ -18,6 +18,7 @@ const FILES: [(&str, &str, &str); 11] = [
     ("/console/ring.js", SCRIPT_TYPE, include_str!("ring.js")),
     ("/console/lookup.js", SCRIPT_TYPE, include_str!("lookup.js")),
     ("/console/cluster.js", SCRIPT_TYPE, include_str!("cluster.js")),
+    ("/console/controls.js", SCRIPT_TYPE, include_str!("controls.js")),
 ];
 /// The page holds a token, so it may load nothing from, and send nothing to, another origin.
 const SECURITY_POLICY: &str =

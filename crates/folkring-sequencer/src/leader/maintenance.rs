@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use folkring_book::UnixMillis;
+use folkring_book::{Revision, UnixMillis};
 use folkring_consensus::Consensus;
 use folkring_consensus::voter_changes::plan_voter_change;
 use folkring_controller::health::HealthTable;
@@ -30,8 +30,9 @@ struct PendingReply {
     recipient: NodeId,
     message: Message,
     map_version: u64,
-    /// An operator must be able to change the machines while no shard has a majority, so only a revocation always waits.
-    is_revocation: bool,
+    /// An operator must be able to change the machines while no shard has a majority, so only a change of admission
+    /// always waits. It also waits until this revision is stable, so that no earlier write first appears after a halt.
+    admission_revision: Option<Revision>,
     queued_at: Instant,
 }
 
@@ -98,8 +99,13 @@ impl Leader {
     fn send_due_replies(&mut self, context: &mut Context) {
         let (now, settings) = (context.now, context.settings.clone());
         let is_map_overdue = now >= self.durability.map_adopted_at + settings.fence_timeout();
+        let stable_revision = self.durability.durability().stable_revision;
         let is_due = |reply: &mut PendingReply| {
-            is_map_overdue && !reply.is_revocation || self.durability.is_map_durable(reply.map_version)
+            let is_map_durable = self.durability.is_map_durable(reply.map_version);
+            match reply.admission_revision {
+                Some(revision) => is_map_durable && revision <= stable_revision,
+                None => is_map_durable || is_map_overdue,
+            }
         };
         for reply in self.maintenance.replies.extract_if(.., is_due) {
             context.send_message(reply.recipient, reply.message);
@@ -144,18 +150,18 @@ impl Leader {
                 (
                     from,
                     tag,
-                    command.is_revocation(),
+                    command.changes_admission(),
                     folkring_controller::execute_command(&mut next, command, now),
                 )
             })
             .collect();
         let version = map.version + u64::from(next != *map);
-        for (recipient, tag, is_revocation, result) in results {
+        for (recipient, tag, changes_admission, result) in results {
             self.maintenance.replies.push(PendingReply {
                 recipient,
                 message: Message::AdminReply { tag, result: result.map(|()| version) },
                 map_version: version,
-                is_revocation,
+                admission_revision: changes_admission.then(|| self.certifier.revision()),
                 queued_at: context.now,
             });
         }

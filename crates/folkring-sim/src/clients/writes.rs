@@ -1,6 +1,6 @@
 //! Writes. The client library's scheduler selects their gateways and retries them under the same id.
 
-use folkring_book::{UnknownCause, WriteRequest, WriteResult};
+use folkring_book::{Refusal, UnknownCause, WriteRequest, WriteResult};
 use folkring_client_core::retry::{AttemptFailure, RetryDecision};
 use folkring_client_core::selection::GatewaySelector;
 use folkring_client_core::writes::{Route, WriteScheduler};
@@ -188,8 +188,16 @@ impl Clients {
             return;
         };
         match result {
-            WriteResult::Refused(folkring_book::Refusal::ExpiryUnconfirmed { .. }) => {
-                self.fail_attempt(cluster, origin, AttemptFailure::Denied, result)
+            WriteResult::Refused(
+                Refusal::ExpiryUnconfirmed { .. }
+                | Refusal::MarketHalted
+                | Refusal::MemberSuspended { .. }
+                | Refusal::SubjectPaused
+                | Refusal::OpenOffersExceeded { .. },
+            ) => self.fail_attempt(cluster, origin, AttemptFailure::Denied, result),
+            WriteResult::Refused(Refusal::WriteRateExceeded { retry_after_s, .. }) => {
+                let retry_after_us = u64::from(retry_after_s) * crate::SECOND;
+                self.fail_attempt(cluster, origin, AttemptFailure::Throttled { retry_after_us }, result)
             }
             WriteResult::Refused(_) => self.fail_attempt(cluster, origin, AttemptFailure::Refused, result),
             WriteResult::Unknown(UnknownCause::Timeout) => {

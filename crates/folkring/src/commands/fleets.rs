@@ -1,4 +1,4 @@
-//! `folkring fleets`.
+//! `folkring fleets` and `folkring traders`.
 
 use anyhow::Result;
 
@@ -24,5 +24,22 @@ pub fn run(_arguments: Arguments, globals: &Globals) -> Result<()> {
     });
     globals.print_result(&list, || {
         format_table("FLEET\tPROPOSED\tCLEARED\tWIN RATE\tFEED LAG\tNOT CLEARED", rows)
+    })
+}
+
+pub fn run_traders(globals: &Globals) -> Result<()> {
+    let traders = run_with_client(globals, async |client| Ok(client.get_fleet_statistics().await?.traders))?;
+    let rows = traders.iter().map(|trader| {
+        format!(
+            "{}\t{}\t{}\t{}\t{}",
+            trader.subject.escape_debug(),
+            trader.write_count,
+            trader.committed_count,
+            format_reason_counts(&trader.operation_counts),
+            format_reason_counts(&trader.reason_counts)
+        )
+    });
+    globals.print_result(&serde_json::json!({ "traders": traders }), || {
+        format_table("TRADER\tWRITES\tCOMMITTED\tBY OPERATION\tNOT COMMITTED", rows)
     })
 }

@@ -5,6 +5,7 @@ mod bench;
 mod check;
 mod cluster;
 mod completions;
+mod controls;
 mod demo;
 mod export;
 mod fleets;
@@ -46,6 +47,8 @@ pub enum Command {
     Fills(receipts::Arguments),
     /// Show solver fleets' win rates, rejection reasons and feed lag
     Fleets(fleets::Arguments),
+    /// Show each trader's writes
+    Traders,
     /// Print a shell completion script
     Completions(completions::Arguments),
 
@@ -62,6 +65,15 @@ pub enum Command {
     Cluster(cluster::Arguments),
     /// Run the supervisor of one machine
     Machine(machine::Arguments),
+    /// Halt and resume trade, or show the controls
+    #[command(subcommand)]
+    Market(controls::MarketCommand),
+    /// Suspend and resume members
+    #[command(subcommand)]
+    Member(controls::MemberCommand),
+    /// Limit the rate of writes and the number of open offers
+    #[command(subcommand)]
+    Quota(controls::QuotaCommand),
     /// Create and revoke access tokens
     Token(token::Arguments),
     /// Back up a running cluster to a directory or to S3
@@ -90,6 +102,7 @@ impl Command {
             Self::Receipts(arguments) => receipts::run(arguments, globals),
             Self::Fills(arguments) => receipts::run_fills(arguments, globals),
             Self::Fleets(arguments) => fleets::run(arguments, globals),
+            Self::Traders => fleets::run_traders(globals),
             Self::Completions(arguments) => completions::run(arguments, globals),
 
             // Benchmarks.
@@ -101,6 +114,9 @@ impl Command {
             // Operations.
             Self::Cluster(arguments) => cluster::run(arguments, globals),
             Self::Machine(arguments) => machine::run(arguments, globals),
+            Self::Market(command) => controls::run_market(command, globals),
+            Self::Member(command) => controls::run_member(command, globals),
+            Self::Quota(command) => controls::run_quota(command, globals),
             Self::Token(arguments) => token::run(arguments, globals),
             Self::Backup(arguments) => backup::run(arguments, globals),
             Self::Restore(arguments) => restore::run(arguments, globals),

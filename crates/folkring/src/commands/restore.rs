@@ -86,7 +86,8 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             Some(time) => Some(Timeline { archive: &archive, catalog: &catalog }.find_revision(time).await?),
             None => arguments.revision.map(Revision),
         })?;
-        let map = plan_map(&arguments)?;
+        let mut map = plan_map(&arguments)?;
+        map.extension.controls = archive.read_controls(revision).await?;
         let reservation = EpochReservation::create(&archive, &catalog, revision, arguments.epoch).await?;
         let map = Arc::new(ClusterMap { epoch: reservation.epoch, ..map });
         let begin_restore = || {
@@ -140,6 +141,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             )
         };
         let fallbacks: String = snapshot_errors.iter().map(|error| format!("Used an older snapshot, because {error}.\n")).collect();
-        format!("{fallbacks}Restored revision {revision}: {offer_count} open offers, state hash {state_hash}.\n{next_step}")
+        let halt = if map.controls().is_halted { "The market is halted, as it was then.\n" } else { "" };
+        format!("{fallbacks}Restored revision {revision}: {offer_count} open offers, state hash {state_hash}.\n{halt}{next_step}")
     })
 }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use folkring_deployment::fetch_cluster_status;
 use folkring_host::status::{ClusterState, ClusterStatus, MachineStatus, SlotStatus, format_bytes};
 
+use crate::commands::controls::format_controls;
 use crate::connection::run_with_client;
 use crate::display::format_table;
 use crate::globals::Globals;
@@ -13,6 +14,7 @@ use crate::globals::Globals;
 /// A larger cluster's table has one row per combination of roles instead of one per machine.
 const MAX_MACHINE_ROW_COUNT: usize = 32;
 const MAX_DISPLAYED_ENDPOINT_COUNT: usize = 3;
+const MAX_DISPLAYED_CONTROL_COUNT: usize = 5;
 const MAX_PROBLEM_LINE_COUNT: usize = 30;
 
 #[derive(clap::Args)]
@@ -48,12 +50,13 @@ pub fn print_status(globals: &Globals, status: &ClusterStatus) -> Result<()> {
             return "The cluster is stopped; `folkring cluster start` starts it.".to_owned();
         }
         format!(
-            "Cluster:   {}, {healthy_count} of {} nodes healthy, revision {}\nEndpoints: {}\nToken:     {}\n{}\n{}\n{}",
+            "Cluster:   {}, {healthy_count} of {} nodes healthy, revision {}\nEndpoints: {}\nToken:     {}\n{}{}\n{}\n{}",
             status.summary,
             status.list_nodes().count(),
             status.revision,
             format_endpoints(&status.endpoints),
             status.token_file.display(),
+            status.controls.as_ref().map(|controls| format_controls(controls, MAX_DISPLAYED_CONTROL_COUNT) + "\n").unwrap_or_default(),
             status.slots.as_ref().map(format_slots).unwrap_or_default(),
             format_machines(&status.machines),
             status.describe_problems(MAX_PROBLEM_LINE_COUNT)
