@@ -206,6 +206,10 @@ impl Sequencer {
                 self.consensus.log_mut().finish_fetch();
                 context.send_message(to, Message::FetchedLog { tag, reply });
             }
+            Ok(Completion::OrdersFetched(request)) => {
+                self.consensus.log_mut().finish_fetch();
+                self.publication.forward_to_log_server(context, request);
+            }
             Ok(Completion::Retention(completion)) => {
                 self.consensus.log_mut().finish_retention_job(context, completion)
             }

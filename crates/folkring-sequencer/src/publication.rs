@@ -14,7 +14,8 @@ use folkring_wire::batch::Position;
 use folkring_wire::map::LogSource;
 use folkring_wire::sequencer::entry::AppliedState;
 use folkring_wire::sequencer::message::CommitNotice;
-use folkring_wire::stream::SubscriberMessage;
+use folkring_wire::stream::{FetchReply, SubscriberMessage};
+use folkring_wire::stripe::{JoinRequest, StripeMessage};
 use folkring_wire::{Instant, Message, NodeId};
 
 /// An entry of this size takes several packets, so the notice of its commit adds little and does not wait for the next one.
@@ -26,6 +27,8 @@ pub(crate) struct Publication {
     publisher: Publisher,
     /// The state after the last entry of the publisher's tail.
     tail_state: AppliedState,
+    /// The reads that were forwarded to log servers.
+    join_count: usize,
 
     // The leader's state.
     heartbeat_pacer: Pacer,
@@ -72,6 +75,21 @@ impl Publication {
 
     pub fn handle_notice_request(&mut self, context: &Context, follower: NodeId) {
         self.notice_requests.insert(follower, context.now);
+    }
+
+    /// The reads rotate over the log servers that follow this sequencer, because those are known to run.
+    pub fn forward_to_log_server(&mut self, context: &mut Context, request: JoinRequest) {
+        let mut servers = Vec::from_iter(self.publisher.list_log_servers());
+        if servers.is_empty() {
+            servers.extend(context.map().wide().stripes.values().flat_map(|stripe| stripe.servers));
+        }
+        self.join_count += 1;
+        if let Some(index) = self.join_count.checked_rem(servers.len()) {
+            context.send_message(servers[index], Message::Stripe(StripeMessage::JoinLog(request)));
+        } else if let Some(last) = request.entries.last() {
+            let reply = FetchReply::Truncated { oldest: last.position };
+            context.send_message(request.requester, Message::FetchedLog { tag: request.tag, reply });
+        }
     }
 
     pub fn is_in_tail(&self, position: Position) -> bool {

@@ -70,7 +70,7 @@ impl ShardState {
             Some(Control::TermStart(term)) => {
                 self.term_starts.push((batch.position.index, *term));
             }
-            Some(Control::CompareHashes | Control::Dependencies(_)) | None => {}
+            Some(Control::CompareHashes | Control::Dependencies(_) | Control::Part(_)) | None => {}
         }
         Ok(transaction_count)
     }

@@ -51,12 +51,18 @@ pub struct CommittedLog {
     generations: Generations,
 }
 
-fn get_committed_batches(message: &Message) -> &[CommittedBatch] {
-    match message {
+/// The transactions of an order appear in the parts that the log servers publish.
+fn has_transactions(batch: &&CommittedBatch) -> bool {
+    !folkring_wire::order::Order::is_order(&batch.transactions)
+}
+
+fn get_committed_batches(message: &Message) -> impl Iterator<Item = &CommittedBatch> {
+    let batches: &[_] = match message {
         Message::FromPublisher(PublisherMessage::Batches { batches, .. })
         | Message::FetchedLog { reply: FetchReply::Batches(batches), .. } => batches,
         _ => &[],
-    }
+    };
+    batches.iter().filter(has_transactions)
 }
 
 impl CommittedLog {
@@ -87,9 +93,9 @@ impl CommittedLog {
     }
 
     pub(crate) fn observe_message(&mut self, now: Microseconds, message: &Message) {
-        get_committed_batches(message).iter().for_each(|batch| self.observe_batch(now, batch));
+        get_committed_batches(message).for_each(|batch| self.observe_batch(now, batch));
         if let Message::FromPublisher(PublisherMessage::Tail { batches, .. }) = message {
-            for batch in batches {
+            for batch in batches.iter().filter(has_transactions) {
                 self.predecessors.insert(batch.position.hash, batch.previous);
                 self.uncommitted.entry(batch.position.index).or_default().push(batch.clone());
             }

@@ -12,6 +12,7 @@ use folkring_flow::catch_up::{CatchUpBudget, Credit, compute_budget_bytes};
 use folkring_role::Context;
 use folkring_wire::batch::{CommittedBatch, Control, LogGeneration, Position, Projection, SliceIndex};
 use folkring_wire::map::SlotSet;
+use folkring_wire::order::Order;
 use folkring_wire::stream::{PublisherMessage, SubscriberMessage};
 use folkring_wire::{Instant, Message, NodeId, Role};
 
@@ -48,6 +49,13 @@ struct DerivationCache {
 
 impl DerivationCache {
     fn build_slice(&mut self, batch: &CommittedBatch, slots: &SlotSet) -> CommittedBatch {
+        if *slots == SlotSet::default() {
+            return CommittedBatch {
+                transactions: Default::default(),
+                control: batch.control.clone(),
+                ..*batch
+            };
+        }
         self.slice_indexes
             .entry(batch.position.index)
             .or_insert_with(|| SliceIndex::new(batch))
@@ -65,6 +73,8 @@ struct Subscription {
     slots: Option<SlotSet>,
     /// For a relay that needs less than the publisher has.
     projection: Option<Projection>,
+    /// Only a log server can use an entry that holds an [`Order`].
+    is_log_server: bool,
     /// `None` until a subscription to the end of an empty publisher can start.
     sent_index: Option<u64>,
     /// For a machine log or storage relay: the term and the last index of the uncommitted entries that it was sent.
@@ -181,6 +191,10 @@ impl Publisher {
         !self.subscriptions.is_empty()
     }
 
+    pub fn list_log_servers(&self) -> impl Iterator<Item = NodeId> {
+        self.subscriptions.iter().filter(|(_, entry)| entry.is_log_server).map(|(&node_id, _)| node_id)
+    }
+
     pub fn has_machine_logs(&self) -> bool {
         self.subscriptions.values().any(|subscription| subscription.sent_tail.is_some())
     }
@@ -210,8 +224,13 @@ impl Publisher {
                     subscription_id,
                     slots,
                     projection: projection.filter(|&projection| projection < own_projection),
+                    is_log_server: matches!(role, Some(Role::LogServer(_))),
                     sent_index: after_index,
-                    sent_tail: matches!(role, Some(Role::MachineLog | Role::STORAGE_RELAY)).then_some((0, 0)),
+                    sent_tail: matches!(
+                        role,
+                        Some(Role::MachineLog | Role::STORAGE_RELAY | Role::LogServer(_))
+                    )
+                    .then_some((0, 0)),
                     sent_stable_revision: self.stable_revision,
                     acknowledged_index: after_index.unwrap_or(0),
                     last_heard: context.now,
@@ -326,8 +345,10 @@ impl Subscription {
         }
         let (term, sent_index) = (tail.terms().get_last_term(), self.get_sent_tail_index(tail));
         // A map can change the subscriber's slots, which it learns only from the committed stream.
-        let sendable =
-            tail.batches().iter().take_while(|batch| !matches!(batch.control, Some(Control::Map(_))));
+        let sendable = tail.batches().iter().take_while(|batch| {
+            !matches!(batch.control, Some(Control::Map(_)))
+                && (self.is_log_server || !Order::is_order(&batch.transactions))
+        });
         let (mut batches, mut byte_count) = (Vec::new(), 0);
         for batch in sendable.filter(|batch| batch.position.index > sent_index) {
             if byte_count >= MAX_MESSAGE_BYTES {
@@ -365,6 +386,7 @@ impl Subscription {
             buffer
                 .get_batch_after(index)
                 .filter(|next| contains_slots(next.slots.as_deref(), self.slots.as_ref()))
+                .filter(|next| self.is_log_server || !Order::is_order(&next.batch.transactions))
         };
         if *sent_index < end.index && get_batch_after(*sent_index).is_none() {
             let generation = LogGeneration::from_index(end.index);
@@ -385,15 +407,19 @@ impl Subscription {
             *sent_index += 1;
             let batch = match (&self.slots, self.projection) {
                 (Some(slots), _) => cache.build_slice(&next.batch, slots),
+                // A part can be a small share of a large entry.
                 (None, Some(projection))
-                    if next.batch.transactions.len() >= context.settings.min_projected_bytes =>
+                    if next.batch.transactions.len() >= context.settings.min_projected_bytes
+                        || matches!(next.batch.control, Some(Control::Part(_))) =>
                 {
                     cache.get_projection(&next.batch, projection)
                 }
                 _ => next.batch.clone(),
             };
             // Even a small slice costs the decoding of its whole batch.
-            self.credit.spend_bytes(batch.count_bytes().max(next.batch.count_bytes() / 4));
+            let decoded_bytes =
+                if self.slots == Some(SlotSet::default()) { 0 } else { next.batch.count_bytes() };
+            self.credit.spend_bytes(batch.count_bytes().max(decoded_bytes / 4));
             batches.push(batch);
         }
         self.credit.limit_bytes(context.settings.stream_window_bytes);
@@ -430,7 +456,7 @@ mod tests {
     /// Appends a batch of 10,000 bytes.
     fn append_batch(publisher: &mut Publisher, context: &Context, index: u64) {
         let [previous, position] = [index - 1, index].map(|index| Position { index, ..Position::default() });
-        let transactions = vec![0; 10_000 - size_of::<CommittedBatch>()].into();
+        let transactions = vec![1; 10_000 - size_of::<CommittedBatch>()].into();
         let batch = CommittedBatch { previous, position, log_time: 0, control: None, transactions };
         publisher.append_batch(context, batch);
     }

@@ -40,7 +40,9 @@ impl ReportRoute {
 
     pub fn select_recipient(&mut self, context: &mut Context, upstream: Option<NodeId>) -> Option<NodeId> {
         let is_direct = context.map().layout().storage_group_count <= MAX_DIRECT_GROUP_COUNT
-            || context.get_own_spec().is_some_and(|spec| spec.role == Role::STORAGE_RELAY);
+            || context
+                .get_own_spec()
+                .is_some_and(|spec| matches!(spec.role, Role::STORAGE_RELAY | Role::LogServer(_)));
         let Some(leader) = self.leader.filter(|_| is_direct && self.leader != upstream) else {
             return upstream;
         };

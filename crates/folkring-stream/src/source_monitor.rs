@@ -1,5 +1,6 @@
 //! Selects a subscriber's log source with a [`RouteSelector`].
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use folkring_book::Revision;
@@ -14,6 +15,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct SourceMonitor {
     selector: RouteSelector,
+    /// Replaces the node's `log_sources`.
+    source_override: Option<Arc<[LogSource]>>,
     /// The first of the `log_sources`, as far as they can replace each other for a long time.
     sources: Vec<NodeId>,
     /// The map version and the leader from which `sources` was derived.
@@ -25,6 +28,14 @@ pub(crate) struct SourceMonitor {
 }
 
 impl SourceMonitor {
+    pub(crate) fn source_override(&self) -> Option<&Arc<[LogSource]>> {
+        self.source_override.as_ref()
+    }
+
+    pub(crate) fn override_sources(&mut self, sources: Option<Arc<[LogSource]>>) {
+        (self.source_override, self.derived_from) = (sources, None);
+    }
+
     /// An index into `log_sources`.
     pub(crate) fn get_source_index(&self) -> usize {
         self.selector.get_current_index(&self.sources)
@@ -88,6 +99,7 @@ impl SourceMonitor {
             return;
         }
         let log_sources = context.get_own_spec().map_or(&[][..], |spec| &spec.log_sources);
+        let log_sources = self.source_override.as_deref().unwrap_or(log_sources);
         let resolve_source = |&source| match (log_sources[0], source) {
             (LogSource::Relay(_), LogSource::Relay(relay)) if !is_sliced => Some(relay),
             (LogSource::Follower(_), LogSource::Follower(rank)) => {

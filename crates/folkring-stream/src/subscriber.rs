@@ -6,6 +6,7 @@
 
 mod fallback;
 mod fetch;
+mod stripes;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use folkring_wire::stream::{PublisherMessage, SubscriberMessage};
 use folkring_wire::{Instant, Message, NodeId, ShardId};
 
 use self::fetch::{Fetch, FetchAttempts};
+use self::stripes::Stripes;
 use crate::source_monitor::SourceMonitor;
 use crate::{LeaderTracker, Tail};
 
@@ -92,6 +94,12 @@ pub struct Subscriber {
     /// The estimated size of the batches that the consumer has taken since the last acknowledgement.
     consumed_bytes: usize,
     last_id: u64,
+    /// Empty unless this node follows a striped log without a relay.
+    stripes: Stripes,
+    /// Whether this subscriber follows one stripe for another subscriber.
+    is_inner: bool,
+    /// An index that another stripe has delivered and this one has not, and since when.
+    expected: Option<(u64, Instant)>,
 }
 
 impl Subscriber {
@@ -126,6 +134,9 @@ impl Subscriber {
             acknowledge_pacer: Pacer::default(),
             consumed_bytes: 0,
             last_id: context.incarnation,
+            stripes: Stripes::default(),
+            is_inner: false,
+            expected: None,
         }
     }
 
@@ -135,11 +146,22 @@ impl Subscriber {
         (self.shard_id, self.slots) = slice.unzip();
         self.events.clear();
         self.tail.clear_batches();
-        self.links = [None, None];
-        self.silent_links.clear();
+        self.drop_links();
+        self.stripes = Stripes::default();
         self.fetch = None;
         // Their replies can be slices of other slots.
         self.fetch_attempts = FetchAttempts::default();
+    }
+
+    fn drop_links(&mut self) {
+        self.links = [None, None];
+        self.silent_links.clear();
+    }
+
+    /// Reports that the entry at `index` exists, committed or not.
+    fn expect_index(&mut self, context: &Context, index: u64) {
+        self.expected.take_if(|&mut (expected_index, _)| expected_index != index);
+        self.expected.get_or_insert((index, context.now));
     }
 
     /// Like [`Self::restart_at`], for a relay. Without `slots` it receives whole batches.
@@ -150,6 +172,7 @@ impl Subscriber {
 
     /// Makes [`Self::is_current`] false until a source confirms it again.
     pub fn mark_behind(&mut self) {
+        self.stripes.iter_mut().for_each(Self::mark_behind);
         self.current_at = None;
     }
 
@@ -179,7 +202,9 @@ impl Subscriber {
             self.catch_up_upstream.filter(|&(_, time)| is_catching_up || context.now < time + timeout * 4);
         // The alternate link exists only while the preferred one is silent.
         let link_source = self.links.iter().flatten().rfind(is_responsive).map(|link| link.source);
-        link_source.or(catch_up_upstream.map(|(source, _)| source))
+        link_source
+            .or_else(|| self.stripes.get_upstream(context))
+            .or(catch_up_upstream.map(|(source, _)| source))
     }
 
     /// The stream since its last `Started` is stable up to this revision, queued events included.
@@ -196,6 +221,7 @@ impl Subscriber {
     }
 
     pub fn handle_link_down(&mut self, peer: NodeId) {
+        self.stripes.iter_mut().for_each(|stripe| stripe.handle_link_down(peer));
         self.silent_links.retain(|link| link.source != peer);
         if self.links[PREFERRED].take_if(|link| link.source == peer && link.last_heard.is_some()).is_some() {
             self.preferred_heard_at = Instant::default();
@@ -204,6 +230,7 @@ impl Subscriber {
 
     /// Ignores messages that are not for a subscriber.
     pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
+        let Some(message) = self.route_to_stripe(context, from, message) else { return };
         match message {
             Message::FromPublisher(message) => self.handle_publisher_message(context, from, message),
             Message::FetchedLog { tag, reply } => self.handle_fetch_reply(context, tag, reply),
@@ -281,8 +308,7 @@ impl Subscriber {
             {
                 self.stable_revision = self.stable_revision.max(stable_revision.min(position.revision));
             }
-            self.links = [None, None];
-            self.silent_links.clear();
+            self.drop_links();
             self.current_at = None;
             self.tail.clear_batches();
             self.catch_up_upstream = Some((from, context.now));
@@ -350,7 +376,7 @@ impl Subscriber {
                 break;
             }
             if batch.previous == *position {
-                if let Some(Control::Map(map)) = &batch.control {
+                if let Some(Control::Map(map)) = batch.control.as_ref().filter(|_| !self.is_inner) {
                     context.update_map(map);
                 }
                 *position = batch.position;
@@ -368,9 +394,17 @@ impl Subscriber {
 
     /// Call it after taking events.
     pub fn poll(&mut self, context: &mut Context) {
+        if self.poll_stripes(context) {
+            return;
+        }
         let position = self.position.filter(|_| matches!(self.links, [Some(_), None]));
         let revision = position.map(|position| position.revision);
-        self.source_monitor.poll(context, self.leader.leader(), self.slots.is_some(), revision);
+        self.source_monitor.poll(
+            context,
+            self.leader.leader(),
+            self.slots.is_some() && !self.is_inner,
+            revision,
+        );
         self.poll_fetch(context);
         if self.fetch.is_some() {
             return;
@@ -384,7 +418,9 @@ impl Subscriber {
 
     fn maintain_links(&mut self, context: &mut Context) {
         let map = context.map().clone();
-        let sources = map.nodes.get(&context.node_id).map_or(&[][..], |spec| &spec.log_sources);
+        let source_override = self.source_monitor.source_override().cloned();
+        let own_sources = map.nodes.get(&context.node_id).map_or(&[][..], |spec| &spec.log_sources);
+        let sources = source_override.as_deref().unwrap_or(own_sources);
         let preferred_index = self.source_monitor.get_source_index();
         let Some(&preferred) = sources.get(preferred_index) else { return };
         let (link_timeout, silence_timeout) =
@@ -415,7 +451,7 @@ impl Subscriber {
             if preferred == LogSource::Leader { is_preferred_silent } else { are_all_silent };
         self.ensure_link(context, PREFERRED, preferred, is_leader_silent);
         if is_preferred_silent && sources.len() > 1 {
-            let fallback = self.select_fallback_source(context);
+            let fallback = self.select_fallback_source(context).filter(|_| source_override.is_none());
             let offset = 1 + self.alternate_index % (sources.len() - usize::from(fallback.is_none()));
             if let Some(fallback) = fallback.filter(|_| offset == sources.len()) {
                 // The silence of relays says nothing about the leader.

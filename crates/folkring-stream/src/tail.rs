@@ -28,6 +28,10 @@ impl Tail {
         self.find_offset(position).is_some()
     }
 
+    pub fn find_batch(&self, position: Position) -> Option<&CommittedBatch> {
+        self.batches.get(self.find_offset(position)?)
+    }
+
     fn find_offset(&self, position: Position) -> Option<usize> {
         let offset = position.index.checked_sub(self.batches.front()?.position.index)? as usize;
         (self.batches.get(offset)?.position == position).then_some(offset)

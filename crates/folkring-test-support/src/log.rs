@@ -10,7 +10,7 @@ pub fn build_batch(index: u64, previous_branch: u64, branch: u64) -> CommittedBa
         position: Position { index, hash: branch, ..Position::default() },
         log_time: 0,
         control: None,
-        transactions: vec![0; 1_000].into(),
+        transactions: vec![1; 1_000].into(),
     }
 }
 

@@ -28,7 +28,7 @@ pub use self::generation::LogGeneration;
 pub use self::positions::RecentPositions;
 pub use self::projection::Projection;
 pub use self::request::{LoggedRequest, RequestDigest};
-pub use self::slicing::{SliceIndex, slice_batch};
+pub use self::slicing::{SliceIndex, append_slice, slice_batch, slice_batches};
 use crate::ClusterMap;
 use crate::codec::{decode_value, take_value, take_varint};
 
@@ -78,6 +78,9 @@ pub enum Control {
     Dependencies(Arc<Vec<EntryExcerpt>>),
     /// This entry is the first of a Raft term. A recovery of a lost log learns from it which entries that term replaced.
     TermStart(u64),
+    /// The batch has only one stripe's transactions, and these stripes have any. A subscriber merges their parts, so
+    /// this is never stored.
+    Part(crate::stripe::StripeSet),
 }
 
 /// Some transactions of one log entry.

@@ -22,6 +22,7 @@ mod settings;
 mod stage_times;
 pub mod status;
 pub mod stream;
+pub mod stripe;
 pub mod task;
 pub mod tick;
 mod time;

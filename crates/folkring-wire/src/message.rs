@@ -235,6 +235,7 @@ pub enum Message {
     /// Leader to proxy: the shards that were not durable when a batch's `Verdicts` left have become so.
     Durability(crate::certification::Durability),
     Hint(crate::hints::HintMessage),
+    Stripe(crate::stripe::StripeMessage),
     /// Between gateways.
     Quota(crate::quota::QuotaMessage),
     /// Cache partition to proxy, in reply to `Validate`.
@@ -278,6 +279,7 @@ impl Message {
             | Self::ExpiryDue(_) => Channel::Bulk,
             Self::Health { nodes, .. } if nodes.is_empty() => Channel::Bulk,
             Self::Sequencer(message) => message.channel(),
+            Self::Stripe(message) => message.channel(),
             Self::Shard(_) | Self::Hint(_) | Self::Quota(_) => Channel::Bulk,
             Self::Recover { request, .. } => request.channel(),
             Self::RecoveryReply { reply, .. } => reply.channel(),

@@ -57,6 +57,8 @@ pub enum FetchRequest {
     /// Whole stable batches, starting with the one that holds the transaction after this revision. Their only control is
     /// the fill horizon in effect.
     AfterRevision(Revision),
+    /// For a log server: the entries after this index, without any content other than an order.
+    Orders { after_index: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,11 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use folkring_book::Revision;
 use folkring_role::{Context, DiskLane};
 use folkring_storage::{LogIterator, LogRecord, Result};
-use folkring_wire::batch::{CommittedBatch, Control, slice_batch};
+pub(super) use folkring_wire::batch::append_slice;
+use folkring_wire::batch::{CommittedBatch, Control, slice_batches};
 use folkring_wire::codec::decode_value;
-use folkring_wire::map::SlotSet;
+use folkring_wire::order::Order;
 use folkring_wire::sequencer::entry::{AppliedState, LogEntry};
 use folkring_wire::stream::{FetchReply, FetchRequest};
+use folkring_wire::stripe::JoinRequest;
 use folkring_wire::{Instant, Message, NodeId};
 
 use super::{EntryLog, IndexPoint, Record, TermIndex};
@@ -64,8 +66,17 @@ impl EntryReader {
 
     /// Skips entries until `is_requested`, then reads until their size reaches `max_bytes`.
     pub fn read_entries(
+        self,
+        is_requested: impl Fn(&CommittedBatch) -> bool,
+        max_bytes: usize,
+    ) -> Result<(Vec<LogEntry>, Vec<CommittedBatch>)> {
+        self.read_measured(is_requested, LogEntry::count_bytes, max_bytes)
+    }
+
+    fn read_measured(
         mut self,
         is_requested: impl Fn(&CommittedBatch) -> bool,
+        count_bytes: fn(&LogEntry) -> usize,
         max_bytes: usize,
     ) -> Result<(Vec<LogEntry>, Vec<CommittedBatch>)> {
         let (mut output, mut byte_count) = ((Vec::new(), Vec::new()), 0);
@@ -73,7 +84,7 @@ impl EntryReader {
             && let Some((entry, batch)) = self.read_entry()?
         {
             if is_requested(&batch) {
-                byte_count += entry.count_bytes();
+                byte_count += count_bytes(&entry);
                 output.extend([(entry, batch)]);
             }
         }
@@ -81,23 +92,9 @@ impl EntryReader {
     }
 }
 
-/// Appends `slice`. If the previous slice has no data, `slice` covers its entries too.
-pub(super) fn append_slice(slices: &mut Vec<CommittedBatch>, mut slice: CommittedBatch) {
-    if let Some(empty) = slices.pop_if(|last| last.transactions.is_empty() && last.control.is_none()) {
-        slice.previous = empty.previous;
-    }
-    slices.push(slice);
-}
-
 /// Whether a replica at `index` has more of a lost log than the recovery that built `slice` found. It must copy a peer.
 fn is_abandoned_by(slice: &CommittedBatch, index: u64) -> bool {
     slice.starts_generation() && (slice.previous.index + 1..slice.position.index).contains(&index)
-}
-
-fn slice_batches<'a>(batches: impl IntoIterator<Item = &'a CommittedBatch>, slots: &SlotSet) -> FetchReply {
-    let mut slices = Vec::new();
-    batches.into_iter().for_each(|batch| append_slice(&mut slices, slice_batch(batch, slots)));
-    FetchReply::Batches(slices)
 }
 
 impl EntryLog {
@@ -141,7 +138,9 @@ impl EntryLog {
         stable_revision: Revision,
     ) {
         let point = match request {
-            FetchRequest::AfterIndex { index, .. } => self.find_index_point(|state| state.index() <= index),
+            FetchRequest::AfterIndex { index, .. } | FetchRequest::Orders { after_index: index } => {
+                self.find_index_point(|state| state.index() <= index)
+            }
             FetchRequest::AfterRevision(revision) => {
                 self.find_index_point(|state| state.position.revision <= revision)
             }
@@ -163,11 +162,7 @@ impl EntryLog {
         self.pending_fetch_count += 1;
         let max_bytes = self.select_read_bytes(context, from);
         context.run_disk_job(DiskLane::Read, move || {
-            read_reply(reader, &request, max_bytes, stable_revision).map(|reply| Completion::Fetched {
-                to: from,
-                tag,
-                reply,
-            })
+            read_reply(reader, from, tag, request, max_bytes, stable_revision)
         });
     }
 
@@ -189,30 +184,52 @@ impl EntryLog {
                 byte_count += slice.count_bytes();
                 is_within_limit
             });
-            return slice_batches(requested, slots);
+            return FetchReply::Batches(slice_batches(requested, slots));
         }
         FetchReply::Truncated { oldest: self.index_points[0].state.position }
     }
 }
 
+/// The bytes that `entry` adds to a reply. The bodies of an order count half, because a log server's reply takes longer.
+fn count_reply_bytes(entry: &LogEntry) -> usize {
+    let bodies = Order::decode(&entry.transactions).unwrap_or_default().bodies;
+    entry.count_bytes() + bodies.iter().map(|body| body.name.byte_count as usize / 2).sum::<usize>()
+}
+
 fn read_reply(
     reader: EntryReader,
-    request: &FetchRequest,
+    requester: NodeId,
+    tag: u64,
+    request: FetchRequest,
     max_bytes: usize,
     stable_revision: Revision,
-) -> Result<FetchReply> {
-    Ok(match request {
+) -> Result<Completion> {
+    let build_reply =
+        |batches| Completion::Fetched { to: requester, tag, reply: FetchReply::Batches(batches) };
+    let (entries, slots) = match request {
         FetchRequest::AfterIndex { index, slice } => {
-            let (_, batches) = reader.read_entries(|batch| batch.position.index > *index, max_bytes)?;
-            match slice {
-                Some((_, slots)) => slice_batches(&batches, slots),
-                None => FetchReply::Batches(batches),
+            let is_requested = |batch: &CommittedBatch| batch.position.index > index;
+            (
+                reader.read_measured(is_requested, count_reply_bytes, max_bytes)?.1,
+                slice.map(|(_, slots)| slots),
+            )
+        }
+        FetchRequest::AfterRevision(revision) => {
+            (read_after_revision(reader, revision, stable_revision, max_bytes)?, None)
+        }
+        FetchRequest::Orders { after_index } => {
+            let (_, mut entries) =
+                reader.read_entries(|batch| batch.position.index > after_index, max_bytes)?;
+            for entry in entries.iter_mut().filter(|entry| !Order::is_order(&entry.transactions)) {
+                (entry.control, entry.transactions) = Default::default();
             }
+            return Ok(build_reply(entries));
         }
-        &FetchRequest::AfterRevision(revision) => {
-            FetchReply::Batches(read_after_revision(reader, revision, stable_revision, max_bytes)?)
-        }
-    })
+    };
+    if entries.iter().any(|entry| Order::is_order(&entry.transactions)) {
+        return Ok(Completion::OrdersFetched(JoinRequest { requester, tag, entries, slots }));
+    }
+    Ok(build_reply(slots.map(|slots| slice_batches(&entries, &slots)).unwrap_or(entries)))
 }
 
 /// Replaces the control of each batch by the fill horizon. A backup needs that, but keeps no batch without transactions,
@@ -229,7 +246,7 @@ fn read_after_revision(
         && batch.position.revision <= stable_revision
     {
         if batch.position.revision > revision {
-            byte_count += entry.count_bytes();
+            byte_count += count_reply_bytes(&entry);
             let horizon = reader.state.fill_horizon;
             batches.push(CommittedBatch {
                 control: (horizon > 0).then_some(Control::FillHorizon(horizon)),

@@ -71,6 +71,29 @@ impl Relay {
         self.update_slots(context);
     }
 
+    /// All of a poll except for filling the publisher.
+    pub fn poll_links(&mut self, context: &mut Context) {
+        self.publisher.stable_revision = self.subscriber.stable_revision();
+        self.publisher.poll(context);
+        self.subscriber.poll(context);
+        self.scatter.poll(context);
+        let Some(upstream) = self.subscriber.get_upstream(context) else { return };
+        let recipient = if is_storage_relay(context, context.node_id) {
+            self.report_route.select_recipient(context, Some(upstream))
+        } else {
+            None
+        };
+        if let Some(reports) = self.reports.take_due_reports(context) {
+            context.send_message(recipient.unwrap_or(upstream), Message::Durable(reports));
+        }
+        if !self.health.is_empty()
+            && self.health_pacer.try_acquire(context, context.settings.health_interval() / 4)
+        {
+            let nodes = std::mem::take(&mut self.health).into_values().collect();
+            context.send_message(upstream, Message::Health { map_version: context.map().version, nodes });
+        }
+    }
+
     /// Subscribes again, directly after the last published batch, if the map has changed the children's slots.
     fn update_slots(&mut self, context: &Context) {
         let map = context.map();
@@ -86,7 +109,11 @@ impl Relay {
 }
 
 fn is_storage_relay(context: &Context, node_id: NodeId) -> bool {
-    context.map().nodes.get(&node_id).is_some_and(|spec| spec.role == Role::STORAGE_RELAY)
+    context
+        .map()
+        .nodes
+        .get(&node_id)
+        .is_some_and(|spec| matches!(spec.role, Role::STORAGE_RELAY | Role::LogServer(_)))
 }
 
 /// Nothing in a batch shows that it is a projection, and a map of storage format 2 has machine logs below zone relays.
@@ -141,26 +168,10 @@ impl RoleMachine for Relay {
 
     fn poll(&mut self, context: &mut Context) {
         self.receive_log(context, |_, _, _| {});
-        let is_storage_relay = is_storage_relay(context, context.node_id);
-        if is_storage_relay {
+        if is_storage_relay(context, context.node_id) {
             self.publisher.tail.clone_from(self.subscriber.tail());
         }
-        self.publisher.stable_revision = self.subscriber.stable_revision();
-        self.publisher.poll(context);
-        self.subscriber.poll(context);
-        self.scatter.poll(context);
-        let Some(upstream) = self.subscriber.get_upstream(context) else { return };
-        let recipient =
-            if is_storage_relay { self.report_route.select_recipient(context, Some(upstream)) } else { None };
-        if let Some(reports) = self.reports.take_due_reports(context) {
-            context.send_message(recipient.unwrap_or(upstream), Message::Durable(reports));
-        }
-        if !self.health.is_empty()
-            && self.health_pacer.try_acquire(context, context.settings.health_interval() / 4)
-        {
-            let nodes = std::mem::take(&mut self.health).into_values().collect();
-            context.send_message(upstream, Message::Health { map_version: context.map().version, nodes });
-        }
+        self.poll_links(context);
     }
 
     fn get_status(&self, context: &Context) -> RoleStatus {

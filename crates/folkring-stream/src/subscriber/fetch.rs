@@ -10,7 +10,7 @@ use folkring_role::Context;
 use folkring_wire::stream::{FetchReply, FetchRequest};
 use folkring_wire::{Instant, Message, Role};
 
-use super::{StreamEvent, Subscriber};
+use super::{GapPolicy, StreamEvent, Subscriber};
 
 const MAX_UNANSWERED_COUNT: usize = 64;
 /// The bounds of an attempt's timeout, in `stream_timeout`s.
@@ -112,7 +112,10 @@ impl Subscriber {
             timeout = self.fetch_attempts.record_attempt(context, attempt, sequencers.len());
         } else if is_truncated {
             context.count_event("stream_truncated");
-            self.events.push_back(StreamEvent::Truncated);
+            match self.gap_policy {
+                GapPolicy::Fetch => self.events.push_back(StreamEvent::Truncated),
+                GapPolicy::Skip => self.position = None,
+            }
         }
         // Once every sequencer has failed, this entry only delays the next subscription.
         self.fetch = Some(Fetch { tag, deadline: context.now + timeout, failure_count, is_truncated });

@@ -71,6 +71,23 @@ impl SliceIndex {
     }
 }
 
+/// Appends `slice`. If the previous slice has no data, `slice` covers its entries too.
+pub fn append_slice(slices: &mut Vec<CommittedBatch>, mut slice: CommittedBatch) {
+    if let Some(empty) = slices.pop_if(|last| last.transactions.is_empty() && last.control.is_none()) {
+        slice.previous = empty.previous;
+    }
+    slices.push(slice);
+}
+
+pub fn slice_batches<'a>(
+    batches: impl IntoIterator<Item = &'a CommittedBatch>,
+    slots: &SlotSet,
+) -> Vec<CommittedBatch> {
+    let mut slices = Vec::new();
+    batches.into_iter().for_each(|batch| append_slice(&mut slices, slice_batch(batch, slots)));
+    slices
+}
+
 pub fn slice_batch(batch: &CommittedBatch, slots: &SlotSet) -> CommittedBatch {
     SliceIndex::new(batch).build_slice(batch, slots)
 }

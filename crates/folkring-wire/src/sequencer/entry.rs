@@ -136,7 +136,10 @@ impl AppliedState {
             Some(Control::Map(map)) => self.apply_map(map),
             Some(Control::IdHorizon(horizon)) => self.id_horizon = *horizon,
             Some(Control::FillHorizon(horizon)) => self.fill_horizon = *horizon,
-            Some(Control::CompareHashes | Control::Dependencies(_) | Control::TermStart(_)) | None => {}
+            Some(
+                Control::CompareHashes | Control::Dependencies(_) | Control::TermStart(_) | Control::Part(_),
+            )
+            | None => {}
         }
     }
 
