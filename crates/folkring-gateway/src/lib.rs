@@ -11,6 +11,7 @@ mod pages;
 mod paths;
 mod prepared_batch;
 mod proxy_link;
+mod quotas;
 mod reachability;
 mod read_plan;
 mod reads;
@@ -41,6 +42,7 @@ use self::pages::Pages;
 pub use self::pages::{PageKey, exchanges_pages};
 pub use self::prepared_batch::PreparedBatch;
 use self::proxy_link::{Caller, Completion, ProxyLink};
+use self::quotas::RateLimiter;
 use self::reachability::ProxyReachability;
 use self::reads::Reads;
 pub use self::request::{BatchSummary, GatewayOutput, ReadError, ReadRequest, ReadResponse};
@@ -71,6 +73,7 @@ pub struct Gateway {
     revocations_valid_until: Instant,
     filter: StaleFilter,
     joins: Joins,
+    rate_limiter: RateLimiter,
     admission: Admission,
     /// Readmitted writes whose earlier attempt may have committed.
     uncertain_tickets: FxHashSet<u64>,
@@ -100,6 +103,7 @@ impl Gateway {
             revocations_valid_until: Instant::default(),
             filter: StaleFilter::new(0, Revision(0)),
             joins: Joins::default(),
+            rate_limiter: RateLimiter::default(),
             admission: Admission::default(),
             uncertain_tickets: FxHashSet::default(),
             queue_timeout_pacer: Pacer::default(),
@@ -123,7 +127,10 @@ impl Gateway {
         if !self.can_serve(context) {
             return self.answer_write(ticket, None, WriteResult::Refused(Refusal::Unavailable));
         }
-        if self.reject_if_stale(ticket, None, &write) {
+        if let Err(refusal) = self.rate_limiter.admit_write(context, &write.request) {
+            return self.answer_write(ticket, None, WriteResult::Refused(refusal));
+        }
+        if self.reject_if_stale(context, ticket, None, &write) {
             return;
         }
         match self.joins.add_attempt(context, ticket, &write) {
@@ -208,8 +215,17 @@ impl Gateway {
         context.now < self.revocations_valid_until && !self.reachability.is_unreachable(context)
     }
 
-    fn reject_if_stale(&mut self, ticket: u64, join_key: Option<JoinKey>, write: &PreparedWrite) -> bool {
+    fn reject_if_stale(
+        &mut self,
+        context: &Context,
+        ticket: u64,
+        join_key: Option<JoinKey>,
+        write: &PreparedWrite,
+    ) -> bool {
         let Some(rejection) = self.filter.find_rejection(write) else { return false };
+        if context.map().controls().find_refusal(&write.request).is_some() {
+            return false;
+        }
         self.statistics.filtered_count += 1;
         self.answer_write(ticket, join_key, WriteResult::Rejected(rejection));
         true
@@ -358,7 +374,7 @@ impl Gateway {
             self.admission.take_next(context, &self.proxy_link)
         {
             let join_key = JoinKey::new(&write);
-            if !self.reject_if_stale(ticket, join_key, &write) {
+            if !self.reject_if_stale(context, ticket, join_key, &write) {
                 self.proxy_link.submit_task(context, Caller::Write { ticket, join_key }, &Task::Write(write));
             }
         }
@@ -410,6 +426,7 @@ impl RoleMachine for Gateway {
             Message::FetchedLog { tag, .. } if !self.subscriber.is_fetching(tag) => {
                 self.reads.handle_reply(context, from, tag, message)
             }
+            Message::Quota(message) => self.rate_limiter.handle_message(context, from, message),
             Message::Leader { leader, .. } => {
                 self.reads.handle_leader(context, from, leader);
                 self.subscriber.handle_message(context, from, message);
@@ -446,6 +463,7 @@ impl RoleMachine for Gateway {
         }
         self.proxy_link.probe_paths(context);
         self.reachability.poll(context);
+        self.rate_limiter.poll(context);
         self.reads.poll(context);
         self.pages.poll(context, &mut self.reads);
         let is_busy = self.find_next_tick(context).is_some();
