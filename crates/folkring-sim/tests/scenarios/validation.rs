@@ -1,6 +1,7 @@
 //! Decisions that are based on lagging, uncommitted or superseded state.
 
 mod cache;
+mod partitions;
 
 use folkring_book::{Effect, MemberId, OfferStatus, OfferTerms, Operation, RejectionReason};
 use folkring_sim::{Envelope, MILLISECOND, MessageFate, SECOND, Workload};

@@ -9,7 +9,11 @@ use crate::fixture::{
 };
 
 /// Returns a request with a UUIDv7 id from a clock that is `skew_ms` ahead.
-fn create_timed_request(fixture: &mut Fixture, operation: Operation, skew_ms: u64) -> WriteRequest {
+pub(super) fn create_timed_request(
+    fixture: &mut Fixture,
+    operation: Operation,
+    skew_ms: u64,
+) -> WriteRequest {
     let request = fixture.workload.create_request(operation);
     let suffix = u128::from(request.compute_key().low).to_le_bytes();
     let time_ms = fixture.cluster.get_true_time() + skew_ms;
@@ -17,18 +21,18 @@ fn create_timed_request(fixture: &mut Fixture, operation: Operation, skew_ms: u6
     WriteRequest { request_id: builder.into_uuid().into(), ..request }
 }
 
-fn build_post() -> Operation {
+pub(super) fn build_post() -> Operation {
     Operation::Post(Workload::create_terms(MemberId(998), 100))
 }
 
 #[track_caller]
-fn commit_timed_operation(fixture: &mut Fixture, operation: Operation) {
+pub(super) fn commit_timed_operation(fixture: &mut Fixture, operation: Operation) {
     let request = create_timed_request(fixture, operation, 0);
     expect_commit(fixture.execute_write(&request, None));
 }
 
 #[track_caller]
-fn reject_timed_proposal(fixture: &mut Fixture, dry_run: bool) -> RejectionReason {
+pub(super) fn reject_timed_proposal(fixture: &mut Fixture, dry_run: bool) -> RejectionReason {
     let proposal = Proposal { dry_run, ..Workload::create_proposal(&fixture.offers, 10) };
     let request = create_timed_request(fixture, Operation::Propose(proposal), 0);
     expect_rejection(fixture.execute_write(&request, None))
@@ -42,16 +46,16 @@ fn restart_proxies(fixture: &mut Fixture) {
     fixture.cycle_power(fixture.cluster.list_nodes(Role::Proxy));
 }
 
-fn get_counter(fixture: &Fixture, name: &str) -> u64 {
+pub(super) fn get_counter(fixture: &Fixture, name: &str) -> u64 {
     fixture.cluster.collect_counters().get(name).copied().unwrap_or(0)
 }
 
-fn carries_answers(envelope: &Envelope) -> bool {
+pub(super) fn carries_answers(envelope: &Envelope) -> bool {
     matches!(envelope.message, Message::Validated { .. })
 }
 
 /// The stale filter must be off, so that the proxies make the rejections.
-fn assert_writes_need_no_shard(fixture: &mut Fixture) {
+pub(super) fn assert_writes_need_no_shard(fixture: &mut Fixture) {
     fixture.intercept_messages(MessageFate::Drop, carries_answers);
     commit_timed_operation(fixture, build_post());
     commit_timed_operation(fixture, fixture.proposal.operation.clone());
