@@ -6,57 +6,71 @@ use folkring_book::{
     OfferId, OfferStatus, Refusal, Rejection, RejectionCause, Revision, SLOT_COUNT, Slot, StateEdit,
     StateOperation, VersionCheck,
 };
+use folkring_keys::{PartialTerms, Patch, Verdict, append_transactions, extract_keys, resolve_verdicts};
 use folkring_test_support::candidates::{
     build_offer, build_request, encode_cancel, encode_candidate, encode_post,
 };
 use folkring_wire::ShardId;
 use folkring_wire::batch::{Detail, Transaction, TransactionReader, TransactionWriter};
-use folkring_wire::certification::{
-    CandidateKind, CandidateWriter, Durability, EncodedTerms, Patch, Verdict, VerdictWriter, decode_verdicts,
-};
+use folkring_wire::certification::{CandidateKind, CandidateWriter, EncodedTerms};
+use folkring_wire::order::Outcomes;
 
-use crate::{Certifier, Conditions, Output};
+use crate::{Certifier, Conditions};
 
 /// The revision at which the term starts, and at which every candidate is validated.
 const START: Revision = Revision(100);
+const LOG_TIME: u64 = 9_000;
 
+/// Certifies each batch both whole and as keys, and checks that the verdicts and the transactions are equal.
 struct Fixture {
     certifier: Certifier,
+    key_certifier: Certifier,
     refusal: Option<Refusal>,
-    stable_revision: Revision,
+    fill_horizon: u64,
     transactions: TransactionWriter,
-    verdicts: Vec<u8>,
+    key_transactions: TransactionWriter,
+    last_batch: (Vec<u8>, Outcomes),
 }
 
 impl Fixture {
     fn new(window_entry_count: usize) -> Self {
         Self {
             certifier: Certifier::new(window_entry_count, START),
+            key_certifier: Certifier::new(window_entry_count, START),
             refusal: None,
-            stable_revision: Revision(u64::MAX),
+            fill_horizon: 0,
             transactions: TransactionWriter::default(),
-            verdicts: Vec::new(),
+            key_transactions: TransactionWriter::default(),
+            last_batch: Default::default(),
         }
     }
 
-    fn certify_candidate(&mut self, candidate: &[u8]) -> Verdict<'_> {
+    fn list_certifiers(&mut self) -> [&mut Certifier; 2] {
+        [&mut self.certifier, &mut self.key_certifier]
+    }
+
+    #[track_caller]
+    fn certify_batch(&mut self, candidates: &[u8]) -> Vec<Verdict<'_>> {
+        let refusals = [self.refusal];
         let conditions = Conditions {
-            times: folkring_wire::map::ExpiryTimes::new(9_000, None),
             id_horizon: 5_000,
-            fill_horizon: 0,
-            slot_owners: &[ShardId(0); SLOT_COUNT],
-            shard_refusals: &[self.refusal],
-            durability: &Durability { stable_revision: self.stable_revision, ..Default::default() },
+            fill_horizon: self.fill_horizon,
+            ..Conditions::new(LOG_TIME, &[ShardId(0); SLOT_COUNT], &refusals)
         };
-        let mut verdicts = VerdictWriter::default();
-        let mut output = Output {
-            transactions: &mut self.transactions,
-            verdicts: &mut verdicts,
-            shard_revisions: &mut [Revision(0)],
-        };
-        self.certifier.certify_batch(candidate, &conditions, &mut output);
-        self.verdicts = verdicts.into_bytes().into();
-        decode_verdicts(&self.verdicts).next().unwrap()
+        let whole = self.certifier.certify_candidates(candidates, &conditions, &mut self.transactions);
+        let keyed = self.key_certifier.certify_keys(&extract_keys(candidates, LOG_TIME), &conditions);
+        append_transactions(&mut self.key_transactions, candidates, &keyed.outcomes);
+        assert_eq!(self.key_transactions.as_bytes(), self.transactions.as_bytes());
+        assert_eq!(keyed.shard_revisions, whole.shard_revisions);
+        self.last_batch = (candidates.to_vec(), whole.outcomes);
+        let verdicts = Vec::from_iter(resolve_verdicts(&self.last_batch.0, &self.last_batch.1));
+        assert_eq!(Vec::from_iter(resolve_verdicts(candidates, &keyed.outcomes)), verdicts);
+        verdicts
+    }
+
+    #[track_caller]
+    fn certify_candidate(&mut self, candidate: &[u8]) -> Verdict<'_> {
+        self.certify_batch(candidate).remove(0)
     }
 
     #[track_caller]
@@ -182,7 +196,7 @@ fn evicted_write_is_never_missed() {
 fn write_from_before_the_window_grew_is_never_missed() {
     let mut fixture = Fixture::new(8);
     fixture.commit_candidate(&encode_cancel(1, 1, START));
-    fixture.certifier.grow_window(1_024);
+    fixture.list_certifiers().into_iter().for_each(|certifier| certifier.grow_window(1_024));
     assert_eq!(
         fixture.certify_candidate(&encode_loop(2, [1, 2, 3], VersionCheck::Exact)),
         build_revalidate(101)
@@ -215,8 +229,11 @@ fn trader_write_inherits_the_terms_of_a_concurrent_edit_or_is_revalidated() {
     fixture.commit_candidate(&encode_edit(1, 1, b"first", true));
     let offer = build_offer(1, START, StateOperation::OwnerFill { quantity: 1 });
     let fill = encode_candidate(build_request(3, 0, START), CandidateKind::OwnerFill, &[offer]);
-    let expected = Some(EncodedTerms { identity: b"second", wants: b"first" });
-    for candidate in [encode_edit(2, 1, b"second", false), fill, encode_cancel(4, 1, START)] {
+    let both = PartialTerms::from(EncodedTerms { identity: b"second", wants: b"first" });
+    let only_wants = PartialTerms { identity: None, ..both };
+    for (candidate, expected) in
+        [(encode_edit(2, 1, b"second", false), only_wants), (fill, both), (encode_cancel(4, 1, START), both)]
+    {
         assert!(
             matches!(fixture.commit_candidate(&candidate), Patch::Offer { terms, .. } if terms == expected)
         );
@@ -225,7 +242,7 @@ fn trader_write_inherits_the_terms_of_a_concurrent_edit_or_is_revalidated() {
     for id in 10..13 {
         fixture.commit_candidate(&encode_edit(id, id, &[0; 8_000], true));
     }
-    assert_eq!(fixture.certify_candidate(&encode_cancel(5, 1, START)), build_revalidate(102));
+    assert_eq!(fixture.certify_candidate(&encode_cancel(5, 1, START)), build_revalidate(107));
 }
 
 #[test]
@@ -243,37 +260,10 @@ fn inherited_terms_do_not_multiply_the_size_of_a_batch() {
         small_edits.append_candidate(build_request(id, 0, START), kind, [offer]);
     }
     fixture.commit_candidate(&encode_edit(1, 1, &[0; 23_000], true));
-    fixture.commit_candidate(&small_edits.take_bytes());
-    assert!(fixture.transactions.as_bytes().len() + fixture.verdicts.len() < 1 << 20);
-    assert_eq!(
-        decode_verdicts(&fixture.verdicts).last(),
-        Some(build_revalidate(fixture.certifier.revision().0))
-    );
-}
-
-#[test]
-fn loop_waits_for_an_unstable_version_that_the_leader_cannot_copy() {
-    let mut fixture = Fixture::new(1_024);
-    fixture.stable_revision = START;
-    fixture.commit_candidate(&encode_loop(1, [1, 2, 3], VersionCheck::SameTerms));
-    let offers = [1, 2, 3].map(|version| {
-        let spend = StateOperation::Spend {
-            version: Revision(version),
-            version_check: VersionCheck::SameTerms,
-            quantity: 4,
-        };
-        build_offer(version, START, spend)
-    });
-    // The id is in another slot than the offers.
-    let second_loop =
-        encode_candidate(build_request(2, 1, START), CandidateKind::Loop { body: b"body" }, &offers);
-    assert!(matches!(
-        fixture.certify_candidate(&second_loop),
-        Verdict::AwaitVersion { version: Revision(101), .. }
-    ));
-    fixture.certifier.can_copy_dependencies = true;
-    fixture.commit_candidate(&second_loop);
-    assert_eq!(fixture.certifier.unstable_versions, [Revision(101); 3]);
+    let is_revalidated = |verdict: &Verdict| matches!(verdict, Verdict::Revalidate { .. });
+    let verdicts = fixture.certify_batch(&small_edits.take_bytes());
+    assert!(!is_revalidated(&verdicts[0]) && is_revalidated(verdicts.last().unwrap()));
+    assert!(fixture.transactions.as_bytes().len() + fixture.last_batch.1.exceptions.len() < 1 << 20);
 }
 
 #[test]

@@ -1,141 +1,244 @@
-//! A fixed-size record of recent writes, in which a lookup of an unwritten key costs one cache line.
+//! The recent writes of offers and ids, in a fixed size.
 //!
-//! The table is 4-way set-associative and evicts the oldest write of a set. Every evicted write is therefore
-//! no newer than the set's oldest remaining one, which serves as that set's eviction floor.
-//! Values live in a ring buffer, so that recording one touches only memory that is already cached.
+//! A short leg brings no state, so the newest write of an offer is not enough. Each write therefore keeps the sequence number
+//! that it has replaced in the [`Table`]. That can belong to another offer, but this offer has no write in between.
 
-use folkring_book::Revision;
-use folkring_book::store::prefetch_address;
-use folkring_wire::certification::EncodedTerms;
-use folkring_wire::codec::{append_value, decode_value};
+use std::collections::VecDeque;
+use std::hint::black_box;
 
-const WAY_COUNT: usize = 4;
-/// The other 44 bits of a stamp hold every revision of an epoch.
-const RING_INDEX_BITS: u32 = 20;
+use folkring_book::{OfferId, OfferState, Revision};
+use folkring_keys::{Decision, IdKey, Update};
+
+use crate::table::{Sequence, Table};
+
+/// Several seconds of batches. An older validation is repeated.
+const MAX_MARK_COUNT: usize = 16_384;
+/// The distinct validations that a batch usually has.
+const MAX_FOUND_MARK_COUNT: usize = 8;
+const NO_STATE: u32 = u32::MAX;
+
+/// The window has lost a write that may be newer than the validation.
+pub(crate) struct Evicted;
+
+impl From<Evicted> for Decision {
+    fn from(_: Evicted) -> Self {
+        Self::Revalidate
+    }
+}
+
+/// Every write after `revision` has a later sequence number than these.
+#[derive(Clone, Copy)]
+pub(crate) struct Mark {
+    revision: Revision,
+    offer_sequence: Sequence,
+    id_sequence: Sequence,
+}
 
 #[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-struct Set {
-    keys: [u64; WAY_COUNT],
-    /// The revision of the write, relative to the window's floor, followed by the ring index of its value.
-    stamps: [u64; WAY_COUNT],
+#[repr(align(32))]
+struct Write {
+    offer_id: OfferId,
+    revision: Revision,
+    filled_quantity: u64,
+    replaced_sequence: Sequence,
+    /// `NO_STATE` for a short leg.
+    state_index: u32,
 }
 
-pub(crate) enum Lookup<'a, V> {
-    Unchanged,
-    Written(Revision, &'a V),
-    /// The key may have been written at or before this revision.
-    Unknown(Revision),
+pub(crate) struct Window {
+    offers: Table,
+    /// Shared by request ids, the keys of offers and the keys of members.
+    ids: Table,
+    /// A power of two. Both rings grow to this length as they are used, so a spare window needs no memory for them.
+    ring_length: usize,
+    /// A ring, indexed by the sequence number.
+    writes: Vec<Write>,
+    /// A ring that is filled no faster, so a state outlives its write.
+    states: Vec<OfferState>,
+    next_state_index: usize,
+    marks: VecDeque<Mark>,
+    /// The results of [`Self::find_mark`] in the current batch.
+    found_marks: Vec<(Revision, Mark)>,
+    /// Scratch space.
+    newer_indexes: Vec<usize>,
 }
 
-pub(crate) struct Window<V> {
-    floor: Revision,
-    sets: Vec<Set>,
-    /// Each value with the key and revision of its write.
-    ring: Vec<(u64, Revision, V)>,
-    next_ring_index: usize,
+#[inline(always)]
+fn store_in_ring<T>(ring: &mut Vec<T>, index: usize, value: T) {
+    match ring.get_mut(index) {
+        Some(element) => *element = value,
+        None => ring.push(value),
+    }
 }
 
-impl<V> Window<V> {
-    /// The window knows nothing about writes at or before `floor`.
-    pub fn new(entry_count: usize, floor: Revision) -> Self {
-        let sets = vec![Set::default(); entry_count.div_ceil(WAY_COUNT).max(1)];
-        Self { floor, sets, ring: Vec::new(), next_ring_index: 0 }
-    }
-
-    pub fn set_floor(&mut self, floor: Revision) {
-        assert!(self.ring.is_empty(), "stamps are relative to the floor, so a used window must keep it");
-        self.floor = floor;
-    }
-
-    fn get_set_index(&self, key: u64) -> usize {
-        let hash = (key ^ key >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        ((u128::from(hash) * self.sets.len() as u128) >> 64) as usize
-    }
-
-    #[inline]
-    pub fn prefetch_set(&self, key: u64) {
-        prefetch_address(&self.sets[self.get_set_index(key)]);
-    }
-
-    /// Finds the last write of `key` if it is newer than `revision`.
-    #[inline]
-    pub fn find_write_after(&self, key: u64, revision: Revision) -> Lookup<'_, V> {
-        let set = &self.sets[self.get_set_index(key)];
-        let stamp = set.stamps[set.select_way(key)];
-        let written_at = Revision(self.floor.0 + (stamp >> RING_INDEX_BITS));
-        if written_at <= revision {
-            return Lookup::Unchanged;
-        }
-        match self.ring.get(stamp as usize % (1 << RING_INDEX_BITS)) {
-            Some(entry) if (entry.0, entry.1) == (key, written_at) => Lookup::Written(written_at, &entry.2),
-            _ => Lookup::Unknown(written_at),
+impl Window {
+    /// It knows nothing about the writes before its first mark.
+    pub fn new(entry_count: usize) -> Self {
+        let ring_length = (entry_count / 2).next_power_of_two();
+        let mut writes = Vec::with_capacity(ring_length);
+        // The first write has the sequence number 1.
+        writes.push(Write::default());
+        Self {
+            offers: Table::new(entry_count),
+            ids: Table::new(entry_count / 2),
+            ring_length,
+            writes,
+            states: Vec::with_capacity(ring_length),
+            next_state_index: 0,
+            marks: VecDeque::new(),
+            found_marks: Vec::new(),
+            newer_indexes: Vec::new(),
         }
     }
 
-    #[inline]
-    pub fn record_write(&mut self, key: u64, revision: Revision, value: V) {
-        let (set_index, ring_index) = (self.get_set_index(key), self.next_ring_index);
-        let set = &mut self.sets[set_index];
-        let way = set.select_way(key);
-        set.keys[way] = key;
-        set.stamps[way] = (revision.0 - self.floor.0) << RING_INDEX_BITS | ring_index as u64;
-        match self.ring.get_mut(ring_index) {
-            Some(entry) => *entry = (key, revision, value),
-            None => self.ring.push((key, revision, value)),
+    pub fn is_unused(&self) -> bool {
+        self.marks.is_empty()
+    }
+
+    /// `revision` is the last one. Entries end between batches, so a validation is usually at a marked revision.
+    pub fn start_batch(&mut self, revision: Revision) {
+        self.found_marks.clear();
+        if self.marks.back().is_none_or(|last| last.revision < revision) {
+            let (offer_sequence, id_sequence) = (self.offers.last_sequence(), self.ids.last_sequence());
+            self.marks.push_back(Mark { revision, offer_sequence, id_sequence });
+            self.marks.drain(..self.marks.len().saturating_sub(MAX_MARK_COUNT));
         }
-        let ring_length = self.sets.len().min(1 << RING_INDEX_BITS);
-        self.next_ring_index = if ring_index + 1 < ring_length { ring_index + 1 } else { 0 };
-    }
-}
-
-impl Set {
-    /// Returns the way that holds `key`, or else the oldest way. Either is unpredictable, so it has no branch.
-    #[inline]
-    fn select_way(&self, key: u64) -> usize {
-        let compute_rank = |way: usize| {
-            let age_rank = (self.stamps[way] >> RING_INDEX_BITS) + 1;
-            std::hint::select_unpredictable(self.keys[way] == key, 0, age_rank) * WAY_COUNT as u64
-                + way as u64
-        };
-        (0..WAY_COUNT).map(compute_rank).fold(u64::MAX, u64::min) as usize % WAY_COUNT
-    }
-}
-
-/// The terms of recent edits. A trader's write that was validated before an edit committed needs them.
-pub(crate) struct RecentTerms {
-    /// The current segment, then the previous one.
-    segments: [TermsSegment; 2],
-    max_segment_bytes: usize,
-}
-
-#[derive(Default)]
-struct TermsSegment {
-    /// The revision of each edit, in ascending order, with its offset in `bytes`.
-    edits: Vec<(Revision, usize)>,
-    bytes: Vec<u8>,
-}
-
-impl RecentTerms {
-    pub fn new(max_segment_bytes: usize) -> Self {
-        Self { segments: Default::default(), max_segment_bytes }
     }
 
-    pub fn record_terms(&mut self, revision: Revision, terms: EncodedTerms) {
-        let [current, previous] = &mut self.segments;
-        if current.bytes.len() + size_of_val(&current.edits[..]) > self.max_segment_bytes {
-            std::mem::swap(current, previous);
-            current.edits.clear();
-            current.bytes.clear();
+    /// Fails if `validated_at` precedes the window.
+    #[inline(always)]
+    pub fn find_mark(&mut self, validated_at: Revision) -> Result<Mark, Evicted> {
+        match self.found_marks.iter().find(|(revision, _)| *revision == validated_at) {
+            Some(&(_, mark)) => Ok(mark),
+            None => self.search_marks(validated_at),
         }
-        current.edits.push((revision, current.bytes.len()));
-        append_value(&mut current.bytes, &terms);
     }
 
-    pub fn get_terms(&self, revision: Revision) -> Option<EncodedTerms<'_>> {
-        self.segments.iter().find_map(|TermsSegment { edits, bytes }| {
-            let index = edits.binary_search_by_key(&revision, |edit| edit.0).ok()?;
-            Some(decode_value(&bytes[edits[index].1..]))
-        })
+    #[inline(never)]
+    fn search_marks(&mut self, validated_at: Revision) -> Result<Mark, Evicted> {
+        let count = self.marks.partition_point(|mark| mark.revision <= validated_at);
+        let mark = self.marks[count.checked_sub(1).ok_or(Evicted)?];
+        self.found_marks.truncate(MAX_FOUND_MARK_COUNT - 1);
+        self.found_marks.push((validated_at, mark));
+        Ok(mark)
+    }
+
+    /// Loads what the lookups of these keys will read, if they were validated at about `validated_at`. Cache and TLB misses
+    /// overlap only in a loop that does nothing else; see `journal/role-limits.md`.
+    #[inline(never)]
+    pub fn prefetch_keys(
+        &mut self,
+        id_keys: impl Iterator<Item = IdKey>,
+        offer_ids: impl ExactSizeIterator<Item = OfferId> + Clone,
+        validated_at: Revision,
+    ) {
+        self.offers.load_sets(offer_ids.clone().map(|offer_id| offer_id.0));
+        self.ids.load_sets(id_keys.map(|key| key.0.into()));
+        let Ok(mark) = self.find_mark(validated_at) else { return };
+        self.newer_indexes.resize(offer_ids.len(), 0);
+        let mut newer_count = 0;
+        for offer_id in offer_ids {
+            let sequence = self.offers.find_sequence(offer_id.0);
+            self.newer_indexes[newer_count] = self.get_ring_index(sequence);
+            newer_count += usize::from(self.offers.is_after(sequence, mark.offer_sequence));
+        }
+        let writes = self.newer_indexes[..newer_count].iter().map(|&index| &self.writes[index]);
+        black_box(writes.clone().fold(0, |all, write| all | write.state_index));
+        // A short leg loads the last state instead, which avoids an unpredictable branch.
+        let Some(last_index) = self.states.len().checked_sub(1) else { return };
+        let states = writes.map(|write| &self.states[last_index.min(write.state_index as usize)]);
+        black_box(states.fold(0, |all, state| all | state.expires_at.unwrap_or(0) | state.status as u64));
+    }
+
+    #[inline(always)]
+    fn get_ring_index(&self, sequence: Sequence) -> usize {
+        sequence as usize & (self.ring_length - 1)
+    }
+
+    /// Fails if `key` may have been written after `mark`.
+    #[inline(always)]
+    pub fn check_id(&self, key: IdKey, mark: Mark) -> Result<(), Decision> {
+        let is_written = self.ids.is_after(self.ids.find_sequence(key.0.into()), mark.id_sequence);
+        if is_written { Err(Decision::Revalidate) } else { Ok(()) }
+    }
+
+    #[inline(always)]
+    pub fn record_id(&mut self, key: IdKey) {
+        self.ids.record_write(key.0.into());
+    }
+
+    /// Returns `None` if the offer has no write after `validated_at`, which is at `mark` or later.
+    #[inline(always)]
+    pub fn find_update(
+        &self,
+        offer_id: OfferId,
+        mark: Mark,
+        validated_at: Revision,
+    ) -> Result<Option<Update>, Evicted> {
+        let sequence = self.offers.find_sequence(offer_id.0);
+        if !self.offers.is_after(sequence, mark.offer_sequence) {
+            return Ok(None);
+        }
+        self.follow_writes(offer_id, sequence, mark, validated_at)
+    }
+
+    /// Goes back from the write with `sequence` to the newest full state, or to `validated_at`.
+    fn follow_writes(
+        &self,
+        offer_id: OfferId,
+        mut sequence: Sequence,
+        mark: Mark,
+        validated_at: Revision,
+    ) -> Result<Option<Update>, Evicted> {
+        // The ages increase, except after a sequence number that has wrapped.
+        let (mut fill, mut min_age) = (None::<Update>, 0);
+        while self.offers.is_after(sequence, mark.offer_sequence) {
+            let age = self.offers.compute_age(sequence) as usize;
+            if !(min_age..self.ring_length).contains(&age) {
+                return Err(Evicted);
+            }
+            let write = &self.writes[self.get_ring_index(sequence)];
+            if write.revision <= validated_at {
+                break;
+            }
+            if write.offer_id == offer_id {
+                if let Some(&state) = self.states.get(write.state_index as usize) {
+                    return Ok(Some(Update::State(fill.map_or(state, |fill| fill.apply_to(&state)))));
+                }
+                let (version, filled_quantity) = (write.revision, write.filled_quantity);
+                fill.get_or_insert(Update::Fill { version, filled_quantity });
+            } else if !self.offers.shares_way(offer_id.0, write.offer_id.0) {
+                return Err(Evicted);
+            }
+            (sequence, min_age) = (write.replaced_sequence, age + 1);
+        }
+        Ok(fill)
+    }
+
+    #[inline(always)]
+    pub fn record_leg(&mut self, offer_id: OfferId, revision: Revision, filled_quantity: u64) {
+        self.record_write(offer_id, revision, filled_quantity, NO_STATE);
+    }
+
+    #[inline(always)]
+    pub fn record_state(&mut self, offer_id: OfferId, state: &OfferState) {
+        let state_index = self.next_state_index;
+        store_in_ring(&mut self.states, state_index, *state);
+        self.next_state_index = (state_index + 1) & (self.ring_length - 1);
+        self.record_write(offer_id, state.version, state.filled_quantity, state_index as u32);
+    }
+
+    #[inline(always)]
+    fn record_write(
+        &mut self,
+        offer_id: OfferId,
+        revision: Revision,
+        filled_quantity: u64,
+        state_index: u32,
+    ) {
+        let replaced_sequence = self.offers.record_write(offer_id.0);
+        let index = self.get_ring_index(self.offers.last_sequence());
+        let write = Write { offer_id, revision, filled_quantity, replaced_sequence, state_index };
+        store_in_ring(&mut self.writes, index, write);
     }
 }

@@ -1,17 +1,19 @@
 //! Measures the certifier alone at the load of scale 10: 350,000 candidates/s with 800,000 offer keys/s.
+//! It runs once with whole batches and once with keys, and also times what a log server and a proxy do for the certifier.
 //!
 //! `cargo run --release -p folkring-protocol --example certifier_benchmark [WINDOW_ENTRIES [LAG_MS]]`
 
-use std::time::Instant;
+use std::collections::{BTreeMap, VecDeque};
+use std::hint::black_box;
+use std::time::{Duration, Instant};
 
 use folkring_book::{
     OfferId, OfferState, RequestKey, Revision, SLOT_COUNT, Slot, StateEdit, StateOperation, VersionCheck,
 };
-use folkring_certifier::{Certifier, Conditions, Output};
+use folkring_certifier::{Certifier, Conditions};
+use folkring_keys::{append_transactions, extract_keys, resolve_verdicts};
 use folkring_wire::batch::{LoggedRequest, RequestDigest, TransactionWriter};
-use folkring_wire::certification::{
-    CandidateKind, CandidateOffer, CandidateWriter, Durability, VerdictWriter,
-};
+use folkring_wire::certification::{CandidateKind, CandidateOffer, CandidateWriter};
 use folkring_wire::{Settings, ShardId};
 
 const CANDIDATES_PER_S: u64 = 350_000;
@@ -20,6 +22,7 @@ const BATCH_SIZE: u64 = 233;
 const BATCH_COUNT: u64 = 15_000;
 const OFFER_COUNT: u64 = 60_000_000;
 const SHARD_COUNT: usize = 96;
+const LOG_TIME: u64 = 1_800_000_000_000;
 const START: Revision = Revision(1_000_000_000);
 
 struct Generator {
@@ -43,7 +46,7 @@ impl Generator {
                 Some(StateOperation::Edit(StateEdit::default())),
             ),
             29..32 => (CandidateKind::OwnerFill, Some(StateOperation::OwnerFill { quantity: 5 })),
-            _ => (CandidateKind::Cancel { min_close_time: 0 }, Some(StateOperation::Cancel)),
+            _ => (CandidateKind::Cancel { min_close_time: LOG_TIME }, Some(StateOperation::Cancel)),
         };
         let [high, low, body_hash] = [u64::MAX; 3].map(|limit| self.draw_below(limit));
         let key = RequestKey { high, low, slot: Slot::from_hash(high), time_s: Some(1_800_000_000) };
@@ -72,56 +75,80 @@ impl Generator {
     }
 }
 
+#[derive(Default)]
+struct Timer(BTreeMap<&'static str, Vec<Duration>>);
+
+impl Timer {
+    fn measure_call<T>(&mut self, stage: &'static str, call: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let result = call();
+        self.0.entry(stage).or_default().push(start.elapsed());
+        result
+    }
+
+    /// The median ignores the batches during which the thread was descheduled.
+    fn print_medians(self) {
+        for (stage, mut durations) in self.0 {
+            durations.sort_unstable();
+            let median_ns = durations[durations.len() / 2].as_nanos() / u128::from(BATCH_SIZE);
+            println!("  {stage}: {median_ns} ns per candidate");
+        }
+    }
+}
+
 fn main() -> Result<(), std::num::ParseIntError> {
     let parse_argument =
         |index, default| std::env::args().nth(index).map_or(Ok(default), |text| text.parse());
     let window_entries = parse_argument(1, Settings::for_network().window_entries)?;
     let lag_ms = parse_argument(2, 30)? as u64;
     let slot_owners: Vec<_> = (0..SLOT_COUNT).map(|slot| ShardId((slot % SHARD_COUNT) as u16)).collect();
-    let conditions = Conditions {
-        times: folkring_wire::map::ExpiryTimes::new(1_800_000_000_000, None),
-        id_horizon: 0,
-        fill_horizon: 0,
-        slot_owners: &slot_owners,
-        shard_refusals: &[None; SHARD_COUNT],
-        durability: &Durability { stable_revision: Revision(u64::MAX), ..Default::default() },
-    };
-    let allocation_start = Instant::now();
-    let mut certifier = Certifier::new(window_entries, START);
-    let allocation_time = allocation_start.elapsed();
-    let (mut generator, mut durations, mut revalidation_count) = (Generator { draw_count: 0 }, Vec::new(), 0);
-    let (mut writer, mut transactions) = (CandidateWriter::default(), TransactionWriter::default());
-    let mut byte_counts = [0; 3];
-    for _ in 0..BATCH_COUNT {
-        let validated_at = START.max(Revision(certifier.revision().0 - lag_ms * CANDIDATES_PER_S / 1_000));
-        (0..BATCH_SIZE).for_each(|_| generator.append_candidate(&mut writer, validated_at));
-        let (batch, mut verdicts) = (writer.take_bytes(), VerdictWriter::default());
-        let mut output = Output {
-            transactions: &mut transactions,
-            verdicts: &mut verdicts,
-            shard_revisions: &mut [START; SHARD_COUNT],
-        };
-        let start = Instant::now();
-        revalidation_count += certifier.certify_batch(&batch, &conditions, &mut output).1;
-        durations.push(start.elapsed());
-        for (count, bytes) in
-            byte_counts.iter_mut().zip([batch, transactions.take_bytes(), verdicts.into_bytes()])
-        {
-            *count += bytes.len() as u64;
+    let conditions = Conditions::new(LOG_TIME, &slot_owners, &[None; SHARD_COUNT]);
+    for uses_keys in [false, true] {
+        let mut certifier = Certifier::new(window_entries, START);
+        let (mut generator, mut timer) = (Generator { draw_count: 0 }, Timer::default());
+        let (mut writer, mut transactions) = (CandidateWriter::default(), TransactionWriter::default());
+        let (mut byte_counts, mut revalidation_count) = ([0; 3], 0);
+        // A cache is always at the end of a batch.
+        let mut revisions =
+            VecDeque::from(vec![START; (1 + lag_ms * CANDIDATES_PER_S / 1_000 / BATCH_SIZE) as usize]);
+        for _ in 0..BATCH_COUNT {
+            let validated_at = revisions.pop_front().expect("each batch appends a revision");
+            (0..BATCH_SIZE).for_each(|_| generator.append_candidate(&mut writer, validated_at));
+            let candidates = writer.take_bytes();
+            let (input, batch) = if uses_keys {
+                let keys = timer.measure_call("log server, keys", || extract_keys(&candidates, LOG_TIME));
+                let batch = timer.measure_call("leader", || certifier.certify_keys(&keys, &conditions));
+                timer.measure_call("log server, transactions", || {
+                    append_transactions(&mut transactions, &candidates, &batch.outcomes)
+                });
+                (keys, batch)
+            } else {
+                let certify = || certifier.certify_candidates(&candidates, &conditions, &mut transactions);
+                (candidates.clone(), timer.measure_call("leader", certify))
+            };
+            timer.measure_call("proxy", || {
+                resolve_verdicts(&candidates, &batch.outcomes).map(black_box).count()
+            });
+            revisions.push_back(certifier.revision());
+            revalidation_count += batch.revalidation_count;
+            for (count, bytes) in
+                byte_counts.iter_mut().zip([input, transactions.take_bytes(), batch.outcomes.exceptions])
+            {
+                *count += bytes.len() as u64;
+            }
         }
+        let divide = |count: u64| count as f64 / (BATCH_COUNT * BATCH_SIZE) as f64;
+        let [input, log, outcomes] = byte_counts.map(divide);
+        println!(
+            "{}, window_entries {window_entries}, lag_ms {lag_ms}: {:.2}% committed, {:.3}% revalidated",
+            if uses_keys { "keys" } else { "inline" },
+            100.0 * divide(certifier.revision().0 - START.0),
+            100.0 * divide(revalidation_count),
+        );
+        println!(
+            "  bytes per candidate: {input:.1} to the leader, {log:.1} of log, {outcomes:.1} of outcomes"
+        );
+        timer.print_medians();
     }
-    // The median ignores the batches during which the thread was descheduled.
-    durations.sort_unstable();
-    let candidate_s = durations[durations.len() / 2].as_secs_f64() / BATCH_SIZE as f64;
-    let to_percent = |count: u64| 100.0 * count as f64 / (BATCH_COUNT * BATCH_SIZE) as f64;
-    println!(
-        "window_entries {window_entries}, lag_ms {lag_ms}: {:.0} ns per candidate, {:.3} core, {:.2}% committed, {:.3}% revalidated, allocated in {allocation_time:.0?}",
-        candidate_s * 1e9,
-        candidate_s * CANDIDATES_PER_S as f64,
-        to_percent(certifier.revision().0 - START.0),
-        to_percent(revalidation_count),
-    );
-    let [candidate, transaction, verdict] = byte_counts.map(|count| count / (BATCH_COUNT * BATCH_SIZE));
-    println!("bytes per candidate: {candidate}, of log: {transaction}, of verdicts: {verdict}");
     Ok(())
 }

@@ -11,12 +11,12 @@ use bytes::Bytes;
 use folkring_book::store::{OfferRecord, StoredOffer};
 use folkring_book::*;
 use folkring_cache::Cache;
-use folkring_certifier::{Certifier, Conditions, Output};
+use folkring_certifier::{CertifiedBatch, Certifier, Conditions};
 use folkring_proxy::Proxy;
 use folkring_role::{Action, Context, RoleMachine};
 use folkring_topology::plan_cluster;
 use folkring_wire::batch::{CommittedBatch, Position, TransactionWriter};
-use folkring_wire::certification::{Durability, VerdictBatch, VerdictWriter};
+use folkring_wire::certification::{Durability, VerdictBatch};
 use folkring_wire::codec::{append_value, decode_values};
 use folkring_wire::message::Origin;
 use folkring_wire::stream::{PublisherMessage, SubscriberMessage};
@@ -225,32 +225,13 @@ impl Benchmark {
                 Some(Message::Validated { round, replies })
             }
             Message::Certify { name, term, candidates, .. } => {
-                let (map, mut verdicts) = (self.context.map().clone(), VerdictWriter::default());
-                let (slot_owners, shard_refusals) = (&map.slot_owners, &vec![None; map.shards.len()]);
-                let (transactions, mut shard_revisions) =
-                    (&mut TransactionWriter::default(), vec![Revision(0); map.shards.len()]);
-                self.certifier.certify_batch(
-                    &candidates,
-                    &Conditions {
-                        times: folkring_wire::map::ExpiryTimes::new(LOG_TIME, None),
-                        id_horizon: 0,
-                        fill_horizon: 0,
-                        slot_owners,
-                        shard_refusals,
-                        durability: &Durability {
-                            stable_revision: self.position.revision,
-                            ..Default::default()
-                        },
-                    },
-                    &mut Output {
-                        transactions,
-                        verdicts: &mut verdicts,
-                        shard_revisions: &mut shard_revisions,
-                    },
-                );
-                let (verdicts, commit_revision) = (verdicts.into_bytes(), self.certifier.revision());
+                let (map, transactions) = (self.context.map().clone(), &mut TransactionWriter::default());
+                let shard_refusals = vec![None; map.shards.len()];
+                let conditions = Conditions::new(LOG_TIME, &map.slot_owners, &shard_refusals);
+                let CertifiedBatch { outcomes, shard_revisions, .. } =
+                    self.certifier.certify_candidates(&candidates, &conditions, transactions);
                 self.count_bytes("candidates", &candidates);
-                self.count_bytes("verdicts", &verdicts);
+                self.count_bytes("verdicts", &outcomes.exceptions);
                 self.append_entry(transactions.take_bytes());
                 let durability = Durability {
                     map_version: map.version,
@@ -261,9 +242,9 @@ impl Benchmark {
                     grant: None,
                     name,
                     term,
-                    verdicts,
-                    log_time: LOG_TIME,
-                    commit_revision,
+                    outcomes,
+                    commit_index: self.position.index,
+                    commit_revision: self.position.revision,
                     durability,
                     stage_times: Default::default(),
                     clock: Default::default(),

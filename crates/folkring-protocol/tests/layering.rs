@@ -8,7 +8,8 @@ const ROLES: [&[&str]; 5] = [
     &["sequencer", "consensus", "certifier", "controller", "recovery"],
     &["shard", "shard-state", "history"],
 ];
-const COMMON_CRATES: [&str; 8] = ["book", "storage", "wire", "role", "flow", "stream", "topology", "cache"];
+const COMMON_CRATES: [&str; 9] =
+    ["book", "keys", "storage", "wire", "role", "flow", "stream", "topology", "cache"];
 
 /// The names of the project's crates that `name` imports outside its tests.
 fn list_dependencies(name: &str) -> Vec<String> {

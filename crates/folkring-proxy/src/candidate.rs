@@ -4,8 +4,9 @@ use folkring_book::{
     Effect, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, Operation, Rejection, Revision,
     StateOperation, UnixMillis, Wants, WriteRequest,
 };
+use folkring_keys::{PartialTerms, Patch};
 use folkring_wire::batch::{LoopBody, LoopLeg, Spend};
-use folkring_wire::certification::{CandidateKind, CandidateOffer, CandidateWriter, Patch};
+use folkring_wire::certification::{CandidateKind, CandidateOffer, CandidateWriter};
 use folkring_wire::codec::{append_value, decode_value};
 use folkring_wire::task::{PreparedWrite, Task};
 use folkring_wire::validation::{Answer, Check};
@@ -125,16 +126,15 @@ impl RequestState {
             _ => {
                 let CandidateOffer { state, operation, .. } = self.build_written_offer(&request.operation);
                 let next = state.apply_operation(&operation, revision, log_time);
-                (next.expect("the certifier applied the operation to the same state").unwrap_or(state), None)
+                (
+                    next.expect("the certifier applied the operation to the same state").unwrap_or(state),
+                    PartialTerms::default(),
+                )
             }
         };
-        let (identity, wants) = match terms {
-            Some(terms) => (decode_value(terms.identity), decode_value(terms.wants)),
-            None => {
-                let (identity, wants) = self.get_offer_terms(&request.operation);
-                (identity, wants.clone())
-            }
-        };
+        let (identity, wants) = self.get_offer_terms(&request.operation);
+        let identity = terms.identity.map_or(identity, decode_value);
+        let wants = terms.wants.map_or_else(|| wants.clone(), decode_value);
         Effect::Offer(Offer::from_parts(offer_id, identity, wants, &state))
     }
 }

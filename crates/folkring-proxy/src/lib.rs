@@ -355,7 +355,7 @@ impl RoleMachine for Proxy {
                 self.resume_deferred_requests(context);
             }
             Message::CertifyRefused(name) => self.submitter.handle_refusal(name),
-            Message::TermStarted { term, revision } => {
+            Message::TermStarted { term, revision, .. } => {
                 self.handle_term_start(context, from, term, revision);
                 self.follower.handle_message(context, from, Message::Leader { term, leader: from });
             }

@@ -13,8 +13,9 @@ use folkring_book::{
     Effect, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, Operation, Put, PutResult, Rejection,
     RejectionCause, Revision, StateOperation, StatePut, UnixMillis, Wants, WriteResult,
 };
+use folkring_keys::Patch;
 use folkring_wire::batch::LoggedRequest;
-use folkring_wire::certification::{CandidateKind, CandidateOffer, CandidateWriter, EncodedTerms, Patch};
+use folkring_wire::certification::{CandidateKind, CandidateOffer, CandidateWriter, EncodedTerms};
 use folkring_wire::codec::append_value;
 use folkring_wire::task::{OfferSummary, Response, Task};
 use folkring_wire::validation::{Answer, KeyRecord};
@@ -83,6 +84,13 @@ fn select_step<'a>(put: &Put, request: &'a RequestState) -> Result<Step<'a>, Rej
 }
 
 impl FoundOffer<'_> {
+    /// Whether the put has another client reference, and whether it has other wants.
+    fn compare_terms(&self, put: &Put) -> [bool; 2] {
+        self.terms.map_or([false; 2], |(identity, wants)| {
+            [identity.client_reference != put.terms.client_reference, *wants != put.terms.wants]
+        })
+    }
+
     fn build_operation(&self, put: &Put) -> StateOperation {
         let terms = &put.terms;
         StateOperation::Put(StatePut {
@@ -92,9 +100,7 @@ impl FoundOffer<'_> {
             minimum_fill: terms.minimum_fill,
             expires_at: terms.expires_at,
             create_only: put.create_only,
-            has_other_body: self.terms.is_some_and(|(identity, wants)| {
-                (&identity.client_reference, wants) != (&terms.client_reference, &terms.wants)
-            }),
+            has_other_body: self.compare_terms(put).contains(&true),
             is_adoption: self.is_adoption,
         })
     }
@@ -195,11 +201,13 @@ pub(crate) fn append_put(
     append_value(body, &wants);
     let (identity, wants) = body.split_at(identity_length);
     let key_fingerprint = put.compute_key_hash().low as u32;
-    candidates.append_candidate(
-        id,
-        CandidateKind::Put { key_fingerprint, terms: EncodedTerms { identity, wants } },
-        [offer],
-    );
+    let [has_other_identity, has_other_wants] = match select_step(put, request) {
+        Ok(Step::Apply(offer)) => offer.compare_terms(put),
+        _ => [false; 2],
+    };
+    let terms = EncodedTerms { identity, wants };
+    let kind = CandidateKind::Put { key_fingerprint, terms, has_other_identity, has_other_wants };
+    candidates.append_candidate(id, kind, [offer]);
 }
 
 pub(crate) fn build_put_effect(

@@ -23,6 +23,8 @@ const MAX_SEARCHED_BATCH_COUNT: usize = 8;
 pub(crate) struct Batch {
     /// One per candidate.
     pub(crate) writers: Vec<Request>,
+    /// Set when the batch is sent. The verdicts follow from them and the leader's outcomes.
+    pub(crate) candidates: bytes::Bytes,
     /// Requests that only need the commit revision.
     pub(crate) readers: Vec<Request>,
     pub(crate) rivals: Rivals,
@@ -93,6 +95,7 @@ impl Submitter {
     pub(crate) fn open_batch(&mut self, context: &Context) -> &mut Batch {
         self.open_batch.get_or_insert_with(|| Batch {
             writers: Vec::new(),
+            candidates: Default::default(),
             readers: Vec::new(),
             rivals: Rivals::default(),
             time: context.now,
@@ -155,12 +158,12 @@ impl Submitter {
                     map_version: batch.map.version,
                     positions,
                     demand: self.divider.take_demand(context.now),
-                    candidates,
+                    candidates: candidates.clone(),
                 },
             );
         }
         self.awaited_since.get_or_insert(context.now);
-        self.sent_batches.insert(name, Batch { time: context.now, ..batch });
+        self.sent_batches.insert(name, Batch { time: context.now, candidates, ..batch });
     }
 
     pub(crate) fn observe_leader(&mut self, context: &mut Context, from: NodeId, term: u64, leader: NodeId) {

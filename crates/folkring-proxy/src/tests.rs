@@ -1,8 +1,9 @@
 use folkring_book::*;
-use folkring_certifier::{Certifier, Conditions, Output};
+use folkring_certifier::{Certifier, Conditions};
+use folkring_keys::{Verdict, resolve_verdicts};
 use folkring_test_support::{build_context, prepare_proposal};
 use folkring_wire::batch::{Detail, TransactionWriter, take_transaction};
-use folkring_wire::certification::{Durability, Verdict, VerdictWriter, decode_verdicts};
+use folkring_wire::certification::Durability;
 use folkring_wire::task::PreparedWrite;
 use folkring_wire::validation::Answer;
 use folkring_wire::{Role, Settings, ShardId};
@@ -51,22 +52,10 @@ fn certify_operation(id: &str, operation: Operation) -> (PreparedWrite, Transact
     }
     let mut encoder = candidate::CandidateEncoder::default();
     encoder.append_request(&Settings::default(), &request);
-    let (mut log, mut verdicts) = (TransactionWriter::default(), VerdictWriter::default());
-    let (slot_owners, shard_refusals) = (&[ShardId(0); SLOT_COUNT], &[None]);
-    let durability = &Durability { stable_revision: Revision(9), ..Default::default() };
-    Certifier::new(64, Revision(9)).certify_batch(
-        &encoder.candidates.take_bytes(),
-        &Conditions {
-            times: folkring_wire::map::ExpiryTimes::new(0, None),
-            id_horizon: 0,
-            fill_horizon: 0,
-            slot_owners,
-            shard_refusals,
-            durability,
-        },
-        &mut Output { transactions: &mut log, verdicts: &mut verdicts, shard_revisions: &mut [Revision(0)] },
-    );
-    let effect = decode_verdicts(&verdicts.into_bytes()).find_map(|verdict| match verdict {
+    let (mut log, candidates) = (TransactionWriter::default(), encoder.candidates.take_bytes());
+    let conditions = Conditions::new(0, &[ShardId(0); SLOT_COUNT], &[None]);
+    let batch = Certifier::new(64, Revision(9)).certify_candidates(&candidates, &conditions, &mut log);
+    let effect = resolve_verdicts(&candidates, &batch.outcomes).find_map(|verdict| match verdict {
         Verdict::Committed { revision, patch } => {
             Some(request.build_effect(&write.request, revision, 0, patch))
         }

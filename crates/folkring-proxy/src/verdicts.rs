@@ -1,9 +1,10 @@
 //! Turns the leader's verdicts into responses, or into further validations.
 
 use folkring_book::{Commit, UnixMillis, WriteResult};
+use folkring_keys::{Verdict, resolve_verdicts};
 use folkring_role::Context;
 use folkring_wire::batch::LogGeneration;
-use folkring_wire::certification::{Verdict, VerdictBatch, decode_verdicts};
+use folkring_wire::certification::VerdictBatch;
 use folkring_wire::task::{Response, Task};
 use folkring_wire::{NodeId, Stage};
 
@@ -35,7 +36,7 @@ impl Proxy {
             }
         }
         self.responder.update_durability(context, reply.durability);
-        let mut verdicts = decode_verdicts(&reply.verdicts);
+        let mut verdicts = resolve_verdicts(&batch.candidates, &reply.outcomes);
         for mut request in batch.writers {
             request.stage_times = stage_times;
             request
@@ -49,7 +50,7 @@ impl Proxy {
                     reply.commit_revision
                 );
             }
-            self.handle_verdict(context, request, verdict, reply.log_time);
+            self.handle_verdict(context, request, verdict, reply.outcomes.log_time);
         }
         assert_eq!(verdicts.next(), None, "{:?} has more verdicts than candidates", reply.name);
         self.resume_deferred_requests(context);

@@ -322,7 +322,12 @@ impl RoleMachine for Sequencer {
                 let reports = self.report_expander.list_reports(context.map(), from, &message);
                 self.handle_leader_message(context, from, Message::Durable(reports))
             }
+            Message::CertifyKeys { .. } | Message::GetLogBounds if !self.consensus.is_leader() => {
+                self.announce_leader(context, from)
+            }
             Message::Certify { .. }
+            | Message::CertifyKeys { .. }
+            | Message::GetLogBounds
             | Message::Health { .. }
             | Message::Admin { .. }
             | Message::FromSubscriber(_) => self.handle_leader_message(context, from, message),

@@ -171,7 +171,9 @@ fn classify_message(map: &ClusterMap, old_leader: NodeId, envelope: &Envelope) -
         (Message::Durable(_) | Message::Synced(_), Role::Sequencer) => {
             Some(FailoverStage::FirstDurableReport)
         }
-        (Message::Verdicts(batch), _) if !batch.verdicts.is_empty() => Some(FailoverStage::FirstVerdicts),
+        (Message::Verdicts(batch), _) if !batch.outcomes.exceptions.is_empty() => {
+            Some(FailoverStage::FirstVerdicts)
+        }
         _ => None,
     }
 }

@@ -195,6 +195,8 @@ pub enum Message {
     TermStarted {
         term: u64,
         revision: Revision,
+        /// Committed, and not below the horizon. The message is repeated with a later one if a body was older than that.
+        index: u64,
     },
     /// The leader of `term` to its successor after a handover: its health reports and the controller's timers.
     LeaderState {
@@ -203,7 +205,8 @@ pub enum Message {
     },
     /// Only opens the connection, or keeps it in use.
     Keepalive,
-    /// Leader to proxy, after `Map`: the batch had no effect, because its `map_version` is below the admission version.
+    /// Leader to proxy, after `Map`: the batch had no effect, and no copy of it will have one. Its `map_version` is
+    /// below the admission version, or its body is below the horizon or lacks two holders.
     CertifyRefused(BatchName),
 
     /// Operator to every sequencer. The one with the longest log replies with `DisksAccepted`, and the others with `Status`.

@@ -19,7 +19,14 @@ const EQUAL_PUT: StatePut = StatePut {
 const ADOPTION: StatePut = StatePut { is_adoption: true, ..EQUAL_PUT };
 
 fn encode_put(id: u64, key_fingerprint: u32, body: &[u8], offer: CandidateOffer) -> Vec<u8> {
-    let kind = CandidateKind::Put { key_fingerprint, terms: EncodedTerms { identity: body, wants: body } };
+    let has_other_body = matches!(offer.operation, StateOperation::Put(put) if put.has_other_body);
+    let terms = EncodedTerms { identity: body, wants: body };
+    let kind = CandidateKind::Put {
+        key_fingerprint,
+        terms,
+        has_other_identity: has_other_body,
+        has_other_wants: has_other_body,
+    };
     encode_candidate(build_request(id, 0, START), kind, &[offer])
 }
 
@@ -99,12 +106,4 @@ fn concurrent_write_cannot_replace_the_key_of_an_adopted_offer() {
     for candidate in [other_adoption, encode_edit(2, 1, b"no key", false)] {
         assert_eq!(fixture.certify_candidate(&candidate), build_revalidate(101));
     }
-}
-
-#[test]
-fn unchanged_put_waits_until_the_writes_before_a_slot_move_are_stable() {
-    let mut fixture = Fixture::new(1_024);
-    (fixture.stable_revision, fixture.certifier.move_start_revision) = (Revision(99), START);
-    let candidate = encode_update(1, b"body", EQUAL_PUT);
-    assert!(matches!(fixture.certify_candidate(&candidate), Verdict::AwaitVersion { version: START, .. }));
 }

@@ -1,8 +1,9 @@
 //! The acknowledgement rule, and the fencing of shards that cannot meet it.
 
 use folkring_book::{Refusal, Revision};
-use folkring_test_support::candidates::encode_cancel;
-use folkring_wire::certification::{Verdict, VerdictBatch, decode_verdicts};
+use folkring_keys::{Verdict, resolve_verdicts};
+use folkring_test_support::candidates::{encode_cancel, encode_post};
+use folkring_wire::certification::VerdictBatch;
 use folkring_wire::report::DurableReport;
 use folkring_wire::stream::{FetchReply, FetchRequest};
 use folkring_wire::{Message, NodeId, Settings, ShardId};
@@ -11,8 +12,14 @@ use super::group::{Group, build_settings};
 
 const SLOT_OF_LAST_SHARD: u16 = 4_095;
 
+/// For a batch of one candidate that has not been overwritten, whose verdict then does not depend on its kind.
+fn get_verdict(batch: Option<VerdictBatch>) -> Verdict<'static> {
+    let (candidate, batch) = (encode_post(0, 0, Revision(0)).leak(), Box::leak(Box::new(batch.unwrap())));
+    resolve_verdicts(candidate, &batch.outcomes).next().unwrap()
+}
+
 fn get_refusal(batch: Option<VerdictBatch>) -> Option<Refusal> {
-    match decode_verdicts(&batch.unwrap().verdicts).next().unwrap() {
+    match get_verdict(batch) {
         Verdict::Refused(refusal) => Some(refusal),
         Verdict::Committed { .. } => None,
         verdict => panic!("unexpected {verdict:?}"),
@@ -85,8 +92,7 @@ fn validation_that_is_ahead_of_the_log_or_on_a_fork_is_repeated() {
         position.hash ^= hash_offset;
         let Message::Certify { positions, .. } = &mut post else { unreachable!() };
         positions.push(position);
-        let batch = group.call_certify(0, post).unwrap();
-        let verdict = decode_verdicts(&batch.verdicts).next().unwrap();
+        let verdict = get_verdict(group.call_certify(0, post));
         assert_eq!(matches!(verdict, Verdict::Committed { .. }), is_committed);
         assert_eq!(matches!(verdict, Verdict::Revalidate { .. }), !is_committed);
     }

@@ -87,7 +87,7 @@ fn one_fast_clock_does_not_advance_the_log_time() {
         group.stop_member(if index == 2 { 1 } else { 2 });
         group.run_for(2_000);
         let expected = START_TIME_MS + group.now_ms;
-        assert!((expected - 5..=expected).contains(&group.post_offer(0, 0).unwrap().log_time));
+        assert!((expected - 5..=expected).contains(&group.post_offer(0, 0).unwrap().outcomes.log_time));
     }
 }
 
@@ -145,7 +145,7 @@ fn clock_that_was_fast_at_an_earlier_contact_does_not_support_another_fast_clock
         group.members[later_index].clock_offset_ms = 600_000;
         group.stop_member(0);
         group.run_until(2_000, |group| group.find_leader().is_some());
-        let log_time = group.post_offer(group.find_leader().unwrap(), 0).unwrap().log_time;
+        let log_time = group.post_offer(group.find_leader().unwrap(), 0).unwrap().outcomes.log_time;
         assert_eq!(log_time.saturating_sub(START_TIME_MS + group.now_ms), 0);
     }
 }

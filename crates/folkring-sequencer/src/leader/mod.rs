@@ -1,42 +1,42 @@
 //! The work of a leader that has committed an entry of its term, and so knows the whole committed log.
 
+mod batches;
 mod dependencies;
+mod duplicates;
 pub(crate) mod durability;
 mod hints;
 mod horizons;
 pub(crate) mod log_time;
 pub mod maintenance;
+mod next_entry;
 mod verdicts;
 
-use folkring_book::{Refusal, Revision};
-use folkring_certifier::{Certifier, Conditions, Output, compute_window_entry_count};
+use std::sync::Arc;
+
+use folkring_book::Revision;
+use folkring_certifier::{Certifier, compute_window_entry_count};
 use folkring_consensus::Consensus;
 use folkring_controller::health::HealthTable;
 use folkring_flow::{CreditController, ReplicaLagMeter};
 use folkring_role::Context;
 use folkring_role::pacing::{TickBarrier, TickController};
-use folkring_wire::batch::{Control, EntryExcerpt, Position, TransactionWriter};
-use folkring_wire::certification::{CandidateReader, Verdict, VerdictWriter};
+use folkring_wire::batch::{Control, EntryExcerpt};
 use folkring_wire::credit::Demand;
 use folkring_wire::map::LogSource;
+use folkring_wire::order::{BodyHeader, BodyKeys};
 use folkring_wire::sequencer::entry::EntryHeader;
-use folkring_wire::validation::BatchName;
-use folkring_wire::{Message, NodeId, Role};
+use folkring_wire::{ClusterMap, Message, NodeId, Role};
 
+use self::batches::Content;
 use self::dependencies::DependencyCopier;
+use self::duplicates::DuplicateFilter;
 use self::durability::DurabilityTracker;
 use self::hints::HintWriter;
 use self::horizons::Horizons;
 use self::log_time::LogClock;
 use self::maintenance::Maintenance;
-use self::verdicts::{DuplicateFilter, PendingVerdicts, VerdictQueue};
-
-/// An entry of this size is proposed without waiting for the other proxies.
-const TARGET_ENTRY_BYTES: usize = 512 << 10;
-/// During a handover nothing is proposed. Writes are then refused before the entry outgrows a message.
-const MAX_ENTRY_BYTES: usize = 4 * TARGET_ENTRY_BYTES;
-/// Further batches are dropped, and their proxies submit them again.
-const MAX_UNCOMMITTED_BATCH_COUNT: usize = 16_384;
+use self::next_entry::{BodyHorizon, NextEntry};
+use self::verdicts::{Route, VerdictQueue};
 
 pub(crate) struct Leader {
     pub term: u64,
@@ -48,8 +48,13 @@ pub(crate) struct Leader {
     duplicates: DuplicateFilter,
     verdicts: VerdictQueue,
     maintenance: Maintenance,
-    /// The transactions of the next entry, and the time at which they were certified.
-    transactions: TransactionWriter,
+    /// The last revision of the earlier terms.
+    start_revision: Revision,
+    /// The last map that this leader has proposed or found committed, after the index at which it has committed.
+    newest_map: (u64, Arc<ClusterMap>),
+    body_horizon: BodyHorizon,
+    next_entry: NextEntry,
+    /// The time at which the batches of the next entry were certified.
     clock: LogClock,
     horizons: Horizons,
     entry_barrier: TickBarrier,
@@ -65,8 +70,8 @@ impl Leader {
         context.count_event("sequencer_elections_won");
         for (&node_id, spec) in &state.map.nodes {
             if spec.role == Role::Proxy {
-                context
-                    .send_message(node_id, Message::TermStarted { term, revision: state.position.revision });
+                let (revision, index) = (state.position.revision, state.index());
+                context.send_message(node_id, Message::TermStarted { term, revision, index });
             } else if spec.role == Role::STORAGE_RELAY || spec.log_sources.contains(&LogSource::Leader) {
                 context.send_message(node_id, Message::Leader { term, leader: context.node_id });
             }
@@ -89,7 +94,10 @@ impl Leader {
             duplicates: DuplicateFilter::default(),
             verdicts: VerdictQueue::default(),
             maintenance: Maintenance::default(),
-            transactions: TransactionWriter::default(),
+            start_revision: state.position.revision,
+            newest_map: (state.index(), state.map.clone()),
+            body_horizon: BodyHorizon::new(state.index()),
+            next_entry: NextEntry::default(),
             clock: LogClock::new(context, consensus),
             horizons: Horizons::new(context, state),
             entry_barrier: TickBarrier::default(),
@@ -112,23 +120,30 @@ impl Leader {
             Message::Certify { term, .. } if term != self.term => {
                 context.send_message(from, Message::Leader { term: self.term, leader: context.node_id });
             }
-            Message::Certify { name, tick, map_version, positions, demand, candidates, .. } => {
-                self.update_credits(context, consensus, from, demand);
+            Message::Certify { name, term, tick, map_version, positions, demand, candidates } => {
                 self.entry_barrier.record_arrival(context, from, tick);
-                if map_version < state.map.version {
-                    context.send_message(from, Message::Map(state.map.clone()));
+                let header = BodyHeader { batch_name: name, term, tick, map_version, positions, demand };
+                self.handle_batch(context, consensus, Route::Direct, header, Content::Candidates(candidates));
+            }
+            Message::CertifyKeys { stripe_id, tick, bodies } => {
+                self.entry_barrier.record_arrival(context, from, tick);
+                for BodyKeys { name, header, holders, keys } in bodies {
+                    if header.term == self.term {
+                        let content = Content::Keys { stripe_id, name, holders, keys };
+                        self.handle_batch(context, consensus, Route::Carrier(from), header, content);
+                    } else {
+                        let message = Message::Leader { term: self.term, leader: context.node_id };
+                        context.send_message(header.batch_name.proxy, message);
+                    }
                 }
-                if !self.duplicates.insert_name(name) {
-                    context.count_event("sequencer_duplicate_batches_dropped");
-                } else if map_version < state.map.get_revocation_version() {
-                    context.count_event("sequencer_batches_refused_for_revocations");
-                    context.send_message(from, Message::CertifyRefused(name));
-                } else if self.verdicts.count_uncommitted() < MAX_UNCOMMITTED_BATCH_COUNT {
-                    self.certify_batch(context, consensus, name, &positions, &candidates);
-                }
-                if self.transactions.as_bytes().len() >= TARGET_ENTRY_BYTES && consensus.can_propose() {
-                    self.propose_entry(context, consensus, EntryHeader::default());
-                }
+            }
+            Message::GetLogBounds => {
+                let (log, horizon) = (consensus.log(), self.body_horizon.index);
+                let last_index = log.get_last_index() + u64::from(self.next_entry.has_bodies());
+                context.send_message(
+                    from,
+                    Message::LogBounds { first_index: log.get_base_index(), horizon, last_index },
+                );
             }
             Message::Health { nodes, .. } => self.health.record_reports(context, nodes),
             Message::Admin { tag, command } => self.maintenance.queue_command(from, tag, command),
@@ -155,83 +170,6 @@ impl Leader {
         self.credits.record_demand(context, proxy, demand, load_percent, replica_lag);
     }
 
-    fn certify_batch(
-        &mut self,
-        context: &mut Context,
-        consensus: &Consensus,
-        name: BatchName,
-        positions: &[Position],
-        candidates: &[u8],
-    ) {
-        let state = consensus.applied();
-        self.advance_log_time(context, consensus);
-        self.certifier.can_copy_dependencies =
-            self.dependencies.can_copy(self.durability.durability().stable_revision);
-        let own_refusals = self.find_own_refusal(context, consensus).map(|own| {
-            self.durability
-                .refusals()
-                .iter()
-                .map(|refusal| match refusal {
-                    Some(Refusal::Unavailable) => *refusal,
-                    _ => Some(own),
-                })
-                .collect::<Vec<_>>()
-        });
-        let conditions = Conditions {
-            times: self.clock.get_expiry_times(),
-            id_horizon: self.horizons.id.time,
-            fill_horizon: self.horizons.fill.time,
-            slot_owners: &state.map.slot_owners,
-            shard_refusals: own_refusals.as_deref().unwrap_or(self.durability.refusals()),
-            durability: self.durability.durability(),
-        };
-        let mut verdicts = VerdictWriter::default();
-        let mut shard_revisions = vec![Revision(0); state.map.shards.len()];
-        let mut output = Output {
-            transactions: &mut self.transactions,
-            verdicts: &mut verdicts,
-            shard_revisions: &mut shard_revisions,
-        };
-        let is_proven = positions.iter().all(|&position| consensus.log().positions().contains(position));
-        let (candidate_count, revalidation_count) = if is_proven && !self.clock.is_change_pending {
-            self.certifier.certify_batch(candidates, &conditions, &mut output)
-        } else {
-            context.count_event("sequencer_unproven_validations");
-            let candidate_count = request_revalidation(candidates, state.position.revision, output.verdicts);
-            (candidate_count, candidate_count)
-        };
-        context.add_to_counter("sequencer_candidates", candidate_count);
-        let verdicts = verdicts.into_bytes();
-        context.add_to_counter("sequencer_candidate_bytes", candidates.len() as u64);
-        context.add_to_counter("sequencer_verdict_bytes", verdicts.len() as u64);
-        context.add_to_counter("sequencer_revalidations", revalidation_count);
-        self.verdicts.push_verdicts(PendingVerdicts {
-            name,
-            verdicts,
-            shard_revisions,
-            map_version: state.map.version,
-            entry_index: consensus.log().get_last_index() + 1,
-            log_time: self.clock.get_log_time(),
-            queued_at: context.now,
-            arrived_at: context.now,
-            proposed_at: context.now,
-            stage_times: Default::default(),
-        });
-    }
-
-    /// A reason, in this sequencer rather than in a shard, to accept no new transaction.
-    fn find_own_refusal(&self, context: &Context, consensus: &Consensus) -> Option<Refusal> {
-        let log = consensus.log();
-        let backlog_bytes =
-            log.unapplied_bytes().max(log.queued_bytes()) + self.transactions.as_bytes().len();
-        if backlog_bytes > context.settings.max_uncommitted_bytes
-            || self.transactions.as_bytes().len() > MAX_ENTRY_BYTES
-        {
-            return Some(Refusal::Overloaded);
-        }
-        log.is_disk_full(context).then_some(Refusal::DiskFull)
-    }
-
     /// All batches of one entry are certified at the same time.
     fn advance_log_time(&mut self, context: &Context, consensus: &Consensus) {
         if !self.verdicts.needs_entry(consensus.log().get_last_index() + 1) {
@@ -246,8 +184,10 @@ impl Leader {
         consensus: &mut Consensus,
         header: EntryHeader,
     ) -> u64 {
-        // An entry has one control, which its transactions may need for their dependencies.
-        if header.control.is_some() && !self.certifier.unstable_versions.is_empty() {
+        // An entry has one control, which its transactions may need for their dependencies. An order has none.
+        if header.control.is_some()
+            && (self.next_entry.has_bodies() || !self.certifier.unstable_versions.is_empty())
+        {
             self.propose_entry(context, consensus, EntryHeader::default());
         }
         self.advance_log_time(context, consensus);
@@ -266,18 +206,19 @@ impl Leader {
         );
         if let Some(Control::Map(map)) = &header.control {
             assert_eq!(map.version, state.map.version + 1, "a proposed map must follow the committed map");
+            self.newest_map = (consensus.log().get_last_index() + 1, map.clone());
             if !map.slot_moves.is_empty() {
                 self.certifier.move_start_revision = header.revision;
             }
         }
-        let transactions = self.transactions.take_bytes();
+        let (is_order, transactions) = (self.next_entry.has_bodies(), self.next_entry.take_payload());
         let (index, versions) =
             (consensus.log().get_last_index() + 1, std::mem::take(&mut self.certifier.unstable_versions));
         let entry = EntryExcerpt {
             index,
             revision: header.revision,
             log_time: header.log_time,
-            transactions: transactions.clone(),
+            transactions: if is_order { Default::default() } else { transactions.clone() },
         };
         if let Some(copies) =
             self.dependencies.append_entry(entry, versions, self.durability.durability().stable_revision)
@@ -294,6 +235,7 @@ impl Leader {
         self.certifier.grow_window(compute_window_entry_count(context));
         let state = consensus.applied();
         self.durability.follow_commits(context, state);
+        self.body_horizon.follow_commits(context, state.index());
         self.verdicts.record_commits(context, state, &mut self.durability);
         self.hints.poll(context, consensus.log(), &self.health, &mut self.durability);
         let stable_revision = self.durability.advance_stable_revision(state, consensus.stable_revision());
@@ -319,14 +261,4 @@ impl Leader {
             );
         }
     }
-}
-
-/// Appends `Revalidate` for each candidate, and returns their number.
-fn request_revalidation(candidates: &[u8], min_revision: Revision, verdicts: &mut VerdictWriter) -> u64 {
-    let (mut reader, mut candidate_count) = (CandidateReader::new(candidates), 0);
-    while reader.take_candidate(drop).is_some() {
-        verdicts.append_verdict(&Verdict::Revalidate { min_revision });
-        candidate_count += 1;
-    }
-    candidate_count
 }

@@ -3,54 +3,93 @@
 //! The wait saves a message to the proxy, and another to each gateway. It is short because the batch's other requests
 //! may not depend on those shards. After it, the proxy holds the results that do, and the durability follows separately.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use folkring_book::{Revision, UnixMillis};
+use folkring_book::Revision;
 use folkring_consensus::Consensus;
 use folkring_role::Context;
 use folkring_wire::certification::VerdictBatch;
 use folkring_wire::credit::Grant;
+use folkring_wire::order::{BodyHeader, Outcomes};
 use folkring_wire::sequencer::entry::AppliedState;
 use folkring_wire::validation::BatchName;
 use folkring_wire::{Instant, Message, NodeId, Stage, StageTimes};
 
 use super::durability::DurabilityTracker;
 
-/// Sequence numbers that are remembered per proxy process. Anything older counts as a duplicate.
-const REMEMBERED_SEQUENCE_COUNT: usize = 32;
+/// How a batch has arrived. Its replies return the same way.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Route {
+    Direct,
+    /// The log server that has sent the body's keys.
+    Carrier(NodeId),
+}
 
-/// Detects a repeated `Certify` message. Its second copy could commit what the first was refused.
+/// Collects the replies for each carrier into one message per poll.
 #[derive(Default)]
-pub(super) struct DuplicateFilter(BTreeMap<(NodeId, u64), BTreeSet<u64>>);
+pub(super) struct Outbox(BTreeMap<NodeId, Vec<(NodeId, Message)>>);
 
-impl DuplicateFilter {
-    /// Returns whether `name` is certainly new.
-    pub fn insert_name(&mut self, name: BatchName) -> bool {
-        let sequences = self.0.entry((name.proxy, name.incarnation)).or_default();
-        sequences.insert(name.sequence)
-            && (sequences.len() <= REMEMBERED_SEQUENCE_COUNT || sequences.pop_first() != Some(name.sequence))
+impl Outbox {
+    pub fn send_message(&mut self, context: &mut Context, route: Route, proxy: NodeId, message: Message) {
+        match route {
+            Route::Direct => context.send_message(proxy, message),
+            Route::Carrier(carrier) => self.0.entry(carrier).or_default().push((proxy, message)),
+        }
+    }
+
+    fn flush_messages(&mut self, context: &mut Context) {
+        for (carrier, messages) in std::mem::take(&mut self.0) {
+            context.send_message(carrier, Message::StripeProgress(messages));
+        }
     }
 }
 
-pub(super) struct PendingVerdicts {
-    pub name: BatchName,
-    pub verdicts: Bytes,
-    /// By shard: the batch's last revision that touches it.
-    pub shard_revisions: Vec<Revision>,
-    /// Of the map under which the batch was certified.
-    pub map_version: u64,
-    pub entry_index: u64,
-    pub log_time: UnixMillis,
+/// The leader's answer to a batch. It leaves when `entry_index` has committed.
+#[derive(Clone)]
+pub(super) enum Reply {
+    Verdicts {
+        entry_index: u64,
+        outcomes: Outcomes,
+        /// By shard: the batch's last revision that touches it.
+        shard_revisions: Arc<[Revision]>,
+        /// Of the map under which the batch was certified.
+        map_version: u64,
+    },
+    /// The batch has no effect. The entry has the map that its proxy needs for another attempt.
+    Refusal { entry_index: u64 },
+}
+
+struct PendingRefusal {
+    name: BatchName,
+    route: Route,
+    entry_index: u64,
+    /// The proxy's.
+    map_version: u64,
+}
+
+struct PendingVerdicts {
+    name: BatchName,
+    route: Route,
+    /// It arrived after its entry may have been proposed, so it does not measure that entry's latency.
+    is_hedge: bool,
+    outcomes: Outcomes,
+    shard_revisions: Arc<[Revision]>,
+    map_version: u64,
+    entry_index: u64,
     /// When the batch entered its current queue.
-    pub queued_at: Instant,
-    pub arrived_at: Instant,
-    pub proposed_at: Instant,
-    pub stage_times: StageTimes,
+    queued_at: Instant,
+    arrived_at: Instant,
+    proposed_at: Instant,
+    stage_times: StageTimes,
 }
 
 impl PendingVerdicts {
+    fn measure_entry_latency(&self, context: &Context) -> Option<Duration> {
+        (!self.is_hedge).then(|| context.now.duration_since(self.proposed_at))
+    }
+
     fn finish_stage(&mut self, context: &Context, stage: Stage) {
         self.stage_times.assign_remainder(stage, context.now.duration_since(self.arrived_at));
     }
@@ -63,22 +102,53 @@ pub(super) struct VerdictQueue {
     committed: Vec<PendingVerdicts>,
     /// Batches whose verdicts have left before their shards were durable.
     released: Vec<PendingVerdicts>,
+    refusals: Vec<PendingRefusal>,
+    pub outbox: Outbox,
 }
 
 impl VerdictQueue {
     pub fn count_uncommitted(&self) -> usize {
-        self.uncommitted.len()
+        self.uncommitted.len() + self.refusals.len()
     }
 
     pub fn needs_entry(&self, index: u64) -> bool {
         self.uncommitted.back().is_some_and(|last| last.entry_index == index)
     }
 
-    pub fn push_verdicts(&mut self, verdicts: PendingVerdicts) {
-        let (index, last_index) =
-            (verdicts.entry_index, self.uncommitted.back().map_or(0, |last| last.entry_index));
-        assert!(index >= last_index, "the verdicts of entry {index} follow those of entry {last_index}");
-        self.uncommitted.push_back(verdicts);
+    pub fn push_reply(
+        &mut self,
+        context: &Context,
+        header: &BodyHeader,
+        route: Route,
+        reply: Reply,
+        is_hedge: bool,
+    ) {
+        let (name, now) = (header.batch_name, context.now);
+        match reply {
+            Reply::Refusal { entry_index } => self.refusals.push(PendingRefusal {
+                name,
+                route,
+                entry_index,
+                map_version: header.map_version,
+            }),
+            Reply::Verdicts { entry_index, outcomes, shard_revisions, map_version } => {
+                let pending = PendingVerdicts {
+                    name,
+                    route,
+                    is_hedge,
+                    outcomes,
+                    shard_revisions,
+                    map_version,
+                    entry_index,
+                    queued_at: now,
+                    arrived_at: now,
+                    proposed_at: now,
+                    stage_times: StageTimes::default(),
+                };
+                let index = self.uncommitted.partition_point(|other| other.entry_index <= entry_index);
+                self.uncommitted.insert(index, pending);
+            }
+        }
     }
 
     pub fn record_proposal(&mut self, context: &Context, entry_index: u64) {
@@ -122,11 +192,20 @@ impl VerdictQueue {
         grant: Option<Grant>,
     ) -> Option<Duration> {
         let (state, mut entry_latency) = (consensus.applied(), None);
+        for PendingRefusal { name, route, map_version, .. } in
+            self.refusals.extract_if(.., |refusal| refusal.entry_index <= state.index())
+        {
+            if map_version < state.map.version {
+                self.outbox.send_message(context, route, name.proxy, Message::Map(state.map.clone()));
+            }
+            self.outbox.send_message(context, route, name.proxy, Message::CertifyRefused(name));
+        }
         self.released.retain(|pending| {
             let is_durable = tracker.is_durable(&pending.shard_revisions);
             if is_durable {
-                entry_latency = Some(context.now.duration_since(pending.proposed_at));
-                context.send_message(pending.name.proxy, Message::Durability(tracker.durability().clone()));
+                entry_latency = pending.measure_entry_latency(context).or(entry_latency);
+                let message = Message::Durability(tracker.durability().clone());
+                self.outbox.send_message(context, pending.route, pending.name.proxy, message);
             }
             // After this time the proxy's own polls suffice.
             !is_durable && context.now < pending.queued_at + context.settings.stream_timeout()
@@ -138,16 +217,20 @@ impl VerdictQueue {
                     return true;
                 }
                 context.count_event("sequencer_verdict_hold_timeouts");
-                let shard_revisions = std::mem::take(&mut pending.shard_revisions);
-                self.released.push(PendingVerdicts { shard_revisions, verdicts: Bytes::new(), ..*pending });
+                let shard_revisions = pending.shard_revisions.clone();
+                self.released.push(PendingVerdicts {
+                    shard_revisions,
+                    outcomes: Outcomes::default(),
+                    ..*pending
+                });
             }
             pending.finish_stage(context, Stage::Durability);
-            entry_latency = Some(context.now.duration_since(pending.proposed_at));
+            entry_latency = pending.measure_entry_latency(context).or(entry_latency);
             let batch = VerdictBatch {
                 name: pending.name,
                 term: state.term,
-                verdicts: std::mem::take(&mut pending.verdicts),
-                log_time: pending.log_time,
+                outcomes: std::mem::take(&mut pending.outcomes),
+                commit_index: state.index(),
                 commit_revision: state.position.revision,
                 durability: tracker.durability().clone(),
                 grant,
@@ -155,9 +238,10 @@ impl VerdictQueue {
                 clock: context.tick_clock.create_sample(context.now),
             };
             batch.assert_committed_durability();
-            context.send_message(pending.name.proxy, Message::Verdicts(batch));
+            self.outbox.send_message(context, pending.route, pending.name.proxy, Message::Verdicts(batch));
             false
         });
+        self.outbox.flush_messages(context);
         entry_latency
     }
 }

@@ -2,7 +2,7 @@
 //! does, so whatever is usual takes none (`journal/wire-encoding.md`).
 //!
 //! ```text
-//! candidate = tag [validated_at] [offer_count [request slot]] offer* [request] kind fields
+//! candidate = [MEMBER_KEY_MARKER member_key] tag [validated_at] [offer_count [request slot]] offer* [request] kind fields
 //! offer     = slot_word [age] quantity [versions and filled_quantity] [status and constraints] [operation]
 //! ```
 //!
@@ -19,7 +19,7 @@ use folkring_book::{
     append_constraints,
 };
 
-use super::{CandidateHeader, CandidateKind, CandidateOffer};
+use super::{CandidateHeader, CandidateKind, CandidateOffer, EncodedTerms};
 use crate::batch::LoggedRequest;
 use crate::batch::tag::{
     CANCEL, CLOSE_OFFERS, EDIT, KIND_MASK, LOOP, OWNER_FILL, POST, PUT, REJECTION, REQUEST_FLAGS_MASK,
@@ -32,6 +32,9 @@ use crate::codec::{
 
 /// In the tag.
 const HAS_VALIDATED_AT: u8 = 1 << 7;
+
+/// No tag has this value, because a request's flags state its time.
+const MEMBER_KEY_MARKER: u8 = 4;
 
 // A slot word, above the slot.
 const IS_MODIFIED: u16 = 1 << 12;
@@ -68,6 +71,12 @@ impl CandidateWriter {
     pub fn take_bytes(&mut self) -> Bytes {
         self.bases = DeltaBases::default();
         Bytes::copy_from_slice(self.bytes.drain(..).as_slice())
+    }
+
+    /// Sets the [`CandidateHeader::member_key`] of the next candidate.
+    pub fn append_member_key(&mut self, fingerprint: u32) {
+        self.bytes.push(MEMBER_KEY_MARKER);
+        self.bytes.extend_from_slice(&fingerprint.to_le_bytes());
     }
 
     /// `request` is the id with the revision at which it was absent. A trader's write must have one, in the slot
@@ -127,9 +136,9 @@ impl CandidateWriter {
             CandidateKind::Edit { identity, wants, replaces_identity, replaces_wants } => {
                 append_terms(identity, wants, [replaces_identity, replaces_wants]);
             }
-            CandidateKind::Put { key_fingerprint, terms } => {
+            CandidateKind::Put { key_fingerprint, terms, has_other_identity, has_other_wants } => {
+                append_terms(terms.identity, terms.wants, [has_other_identity, has_other_wants]);
                 buffer.extend_from_slice(&key_fingerprint.to_le_bytes());
-                append_value(buffer, &terms);
             }
             CandidateKind::Cancel { min_close_time } => {
                 append_delta(buffer, min_close_time, self.bases.min_close_time);
@@ -164,6 +173,10 @@ impl<'a> CandidateReader<'a> {
         &mut self,
         mut visit_offer: impl FnMut(CandidateOffer),
     ) -> Option<CandidateHeader<'a>> {
+        let member_key = (*self.rest.first()? == MEMBER_KEY_MARKER).then(|| {
+            let [_, fingerprint @ ..] = take_array::<5>(&mut self.rest);
+            u32::from_le_bytes(fingerprint)
+        });
         let (&tag, mut rest) = self.rest.split_first()?;
         let (bytes, bases) = (&mut rest, &mut self.bases);
         let (kind_tag, has_request) = (tag & KIND_MASK, tag & REQUEST_FLAGS_MASK != 0);
@@ -184,7 +197,7 @@ impl<'a> CandidateReader<'a> {
         });
         let kind = take_kind(bytes, kind_tag, bases);
         self.rest = rest;
-        Some(CandidateHeader { request, offer_count, kind })
+        Some(CandidateHeader { request, member_key, offer_count, kind })
     }
 }
 
@@ -204,7 +217,7 @@ fn get_kind_tag(kind: &CandidateKind) -> u8 {
 #[inline(always)]
 fn take_kind<'a>(bytes: &mut &'a [u8], kind_tag: u8, bases: &mut DeltaBases) -> CandidateKind<'a> {
     match kind_tag {
-        POST | EDIT => {
+        POST | EDIT | PUT => {
             let mut take_flagged_bytes = || {
                 let length_and_flag = take_varint(bytes);
                 (take_slice(bytes, length_and_flag >> 1), length_and_flag & 1 != 0)
@@ -213,7 +226,13 @@ fn take_kind<'a>(bytes: &mut &'a [u8], kind_tag: u8, bases: &mut DeltaBases) -> 
                 (take_flagged_bytes(), take_flagged_bytes());
             match kind_tag {
                 POST => CandidateKind::Post { identity, wants },
-                _ => CandidateKind::Edit { identity, wants, replaces_identity, replaces_wants },
+                EDIT => CandidateKind::Edit { identity, wants, replaces_identity, replaces_wants },
+                _ => CandidateKind::Put {
+                    key_fingerprint: u32::from_le_bytes(take_array(bytes)),
+                    terms: EncodedTerms { identity, wants },
+                    has_other_identity: replaces_identity,
+                    has_other_wants: replaces_wants,
+                },
             }
         }
         LOOP => {
@@ -227,10 +246,6 @@ fn take_kind<'a>(bytes: &mut &'a [u8], kind_tag: u8, bases: &mut DeltaBases) -> 
         OWNER_FILL => CandidateKind::OwnerFill,
         CLOSE_OFFERS => CandidateKind::CloseOffers,
         REJECTION => CandidateKind::Reject { rejection: take_value(bytes), is_permanent: take_value(bytes) },
-        PUT => CandidateKind::Put {
-            key_fingerprint: u32::from_le_bytes(take_array(bytes)),
-            terms: take_value(bytes),
-        },
         _ => panic!("a candidate has the unknown kind {}", { kind_tag }),
     }
 }

@@ -7,16 +7,11 @@
 mod encoding;
 #[cfg(test)]
 mod tests;
-mod verdicts;
 
-use bytes::Bytes;
-use folkring_book::limits::MAX_LEG_COUNT;
-use folkring_book::{OfferId, OfferState, Refusal, Rejection, Revision, StateOperation, UnixMillis};
+use folkring_book::{OfferId, OfferState, Rejection, Revision, StateOperation, UnixMillis};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 pub use self::encoding::{CandidateReader, CandidateWriter};
-pub use self::verdicts::{VerdictWriter, decode_verdicts};
 use crate::ShardId;
 use crate::batch::LoggedRequest;
 use crate::codec::serialize_bytes;
@@ -27,6 +22,9 @@ use crate::validation::BatchName;
 pub struct CandidateHeader<'a> {
     /// The request id, and the revision at which a replica reported it absent.
     pub request: Option<(LoggedRequest, Revision)>,
+    /// For a candidate that creates an offer under a quota: the fingerprint of its member, in the slot of the request id. It is
+    /// validated again if another batch has committed a candidate with that key since its validation.
+    pub member_key: Option<u32>,
     pub offer_count: u32,
     pub kind: CandidateKind<'a>,
 }
@@ -67,6 +65,9 @@ pub enum CandidateKind<'a> {
         key_fingerprint: u32,
         /// Those of the offer after the put.
         terms: EncodedTerms<'a>,
+        /// Whether each field differs from that of the validated offer.
+        has_other_identity: bool,
+        has_other_wants: bool,
     },
 }
 
@@ -79,27 +80,6 @@ pub struct CandidateOffer {
     pub operation: StateOperation,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Verdict<'a> {
-    Committed {
-        revision: Revision,
-        #[serde(borrow)]
-        patch: Patch<'a>,
-    },
-    /// Final: the cause is permanent, or the rejection was logged under the id.
-    Rejected(Rejection),
-    /// The id was committed, or a validation is older than the window. Validate at `min_revision` or later.
-    Revalidate {
-        min_revision: Revision,
-    },
-    Refused(Refusal),
-    /// The transaction would depend on a version that only the sequencers may have. Validate again when it is stable.
-    AwaitVersion {
-        offer_id: OfferId,
-        version: Revision,
-    },
-}
-
 /// An encoded `OfferIdentity` and encoded `Wants`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EncodedTerms<'a> {
@@ -109,30 +89,13 @@ pub struct EncodedTerms<'a> {
     pub wants: &'a [u8],
 }
 
-/// What the proxy needs, beyond its validation, to build the result.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Patch<'a> {
-    /// For `CloseOffers`, and for a write that committed against the validated versions.
-    None,
-    /// For any other edit, fill or cancel: the resulting state, and the resulting identity and wants if
-    /// another edit committed after the validation.
-    Offer {
-        state: OfferState,
-        #[serde(borrow)]
-        terms: Option<EncodedTerms<'a>>,
-    },
-    /// For any other loop: the version that each leg committed against.
-    Versions(SmallVec<[Revision; MAX_LEG_COUNT]>),
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VerdictBatch {
     pub name: BatchName,
     pub term: u64,
-    /// One [`Verdict`] per candidate, from a [`VerdictWriter`].
-    pub verdicts: Bytes,
-    /// The log time of the entry that holds the batch's transactions.
-    pub log_time: UnixMillis,
+    /// `folkring_keys::resolve_verdicts` derives one verdict per candidate from them.
+    pub outcomes: crate::order::Outcomes,
+    pub commit_index: u64,
     /// Committed, and at least every revision that was committed when the leader received the batch.
     pub commit_revision: Revision,
     pub durability: Durability,

@@ -52,13 +52,18 @@ fn draw_candidate(random: &mut ChaCha8Rng) -> (CandidateHeader<'static>, Vec<Can
     let [identity, wants] = [&[1; 300], &[2; 300]].map(|bytes| &bytes[..draw_number(random) as usize % 300]);
     let ([replaces_identity, replaces_wants], request) = (random.random(), draw_request(random));
     let rejection = Box::new(Rejection::new(RejectionCause::OfferNotFound));
-    let (kind, offer_count) = match random.random_range(0..7) {
+    let (kind, offer_count) = match random.random_range(0..8) {
         0 => (CandidateKind::Post { identity, wants }, None),
         1 => (CandidateKind::Edit { identity, wants, replaces_identity, replaces_wants }, None),
         2 => (CandidateKind::OwnerFill, None),
         3 => (CandidateKind::Cancel { min_close_time: draw_number(random) }, None),
         4 => (CandidateKind::CloseOffers, Some(draw_number(random) as u32 % 200)),
         5 => (CandidateKind::Loop { body: wants }, Some(random.random_range(3..9))),
+        6 => {
+            let (key_fingerprint, terms) = (random.random(), EncodedTerms { identity, wants });
+            let (has_other_identity, has_other_wants) = (replaces_identity, replaces_wants);
+            (CandidateKind::Put { key_fingerprint, terms, has_other_identity, has_other_wants }, None)
+        }
         _ => (CandidateKind::Reject { rejection, is_permanent: random.random() }, Some(0)),
     };
     let offers = (0..offer_count.unwrap_or(1)).map(|_| {
@@ -68,7 +73,8 @@ fn draw_candidate(random: &mut ChaCha8Rng) -> (CandidateHeader<'static>, Vec<Can
     let offers: Vec<_> = offers.collect();
     let request =
         (offer_count.is_none() || random.random_bool(0.7)).then(|| (request, draw_revision(random)));
-    (CandidateHeader { request, offer_count: offers.len() as u32, kind }, offers)
+    let member_key = random.random_bool(0.1).then(|| random.random());
+    (CandidateHeader { request, member_key, offer_count: offers.len() as u32, kind }, offers)
 }
 
 #[test]
@@ -78,6 +84,7 @@ fn candidates_round_trip_with_their_oldest_validation() {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let candidates: Vec<_> = (0..seed % 40).map(|_| draw_candidate(random)).collect();
         for (header, offers) in candidates.clone() {
+            header.member_key.inspect(|&key| writer.append_member_key(key));
             writer.append_candidate(header.request, header.kind, offers);
         }
         let bytes = writer.take_bytes();
@@ -104,21 +111,4 @@ fn candidates_round_trip_with_their_oldest_validation() {
         }
         assert_eq!(reader.take_candidate(drop), None);
     }
-}
-
-#[test]
-fn verdicts_round_trip() {
-    let build_commit = |revision, patch| Verdict::Committed { revision: Revision(revision), patch };
-    let others = [
-        build_commit(9, Patch::Offer { state: OfferState::default(), terms: None }),
-        build_commit(10, Patch::None),
-        Verdict::Revalidate { min_revision: Revision(3) },
-        Verdict::Refused(Refusal::DiskFull),
-        build_commit(11, Patch::None),
-    ];
-    // An expiry that closes nothing repeats the revision.
-    let commits = [1, 2, 2, u64::MAX >> 12, 7, 8].map(|revision| build_commit(revision, Patch::None));
-    let (expected, mut writer) = ([&commits[..], &others].concat(), VerdictWriter::default());
-    expected.iter().for_each(|verdict| writer.append_verdict(verdict));
-    assert_eq!(decode_verdicts(&writer.into_bytes()).collect::<Vec<_>>(), expected);
 }

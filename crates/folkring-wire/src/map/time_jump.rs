@@ -65,7 +65,7 @@ pub struct ExpiryTimes {
     pub confirmed_time: UnixMillis,
     /// The time with the jump.
     pub clock_time: UnixMillis,
-    jump: Option<TimeJump>,
+    pub jump: Option<TimeJump>,
 }
 
 impl ExpiryTimes {
