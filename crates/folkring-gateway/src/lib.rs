@@ -5,6 +5,7 @@
 
 mod admission;
 mod calls;
+mod follow;
 pub mod intake;
 mod joins;
 mod pages;
@@ -27,7 +28,7 @@ use std::time::Duration;
 
 use folkring_book::{Refusal, RejectionReason, Revision, UnknownCause, WriteResult};
 use folkring_role::{Context, Pacer, RoleMachine};
-use folkring_stream::{GapPolicy, StreamEvent, Subscriber};
+use folkring_stream::{GapPolicy, Subscriber};
 use folkring_wire::codec::{decode_value, decode_values};
 use folkring_wire::query::{ShardQuery, ShardReply};
 use folkring_wire::status::{FEEDS_GAUGE, REQUESTS_GAUGE, RoleStatus};
@@ -37,6 +38,7 @@ use rustc_hash::FxHashSet;
 
 pub use self::admission::WriteClass;
 use self::admission::{Admission, QueuedWrite};
+use self::follow::LogScope;
 use self::joins::{Attempt, JoinKey, Joins};
 use self::pages::Pages;
 pub use self::pages::{PageKey, exchanges_pages};
@@ -68,6 +70,7 @@ pub struct Gateway {
     /// The open feed streams, which the front end counts.
     pub feed_count: u64,
     subscriber: Subscriber,
+    log_scope: LogScope,
     unstable_log: UnstableLog,
     /// Until this time, the revocations in the cluster map are recent enough to serve requests.
     revocations_valid_until: Instant,
@@ -87,18 +90,12 @@ pub struct Gateway {
     statistics: Statistics,
 }
 
-/// Solvers' snapshots are seconds old, so the filter must cover the same time at any rate. With the default setting, the
-/// largest factor gives 256 MiB.
-fn compute_filter_size(context: &Context) -> usize {
-    let scale = context.map().layout().plan.load.get_request_scale();
-    context.settings.stale_filter_entries * (scale / 2.0).round().clamp(1.0, 4.0) as usize
-}
-
 impl Gateway {
     pub fn new(context: &Context) -> Self {
         Self {
             feed_count: 0,
             subscriber: Subscriber::new(context, None, None, GapPolicy::Fetch),
+            log_scope: LogScope::default(),
             unstable_log: UnstableLog::default(),
             revocations_valid_until: Instant::default(),
             filter: StaleFilter::new(0, Revision(0)),
@@ -164,6 +161,9 @@ impl Gateway {
     pub fn submit_read(&mut self, context: &mut Context, ticket: u64, request: ReadRequest) {
         if !self.can_serve(context) && !matches!(request, ReadRequest::ClusterStatus) {
             return self.outputs.push(GatewayOutput::Read { ticket, result: Err(ReadError::Unavailable) });
+        }
+        if matches!(request, ReadRequest::Log { .. }) {
+            self.log_scope.record_demand(context);
         }
         if let Some((read_id, task)) = self.reads.start_read(context, ticket, request) {
             self.proxy_link.submit_task(context, Caller::Read { read_id }, &task);
@@ -321,43 +321,6 @@ impl Gateway {
         let join_key = JoinKey::new(&write);
         if !self.admission.try_enqueue(context, ticket, write) {
             self.refuse_write(ticket, join_key);
-        }
-    }
-
-    fn follow_log(&mut self, context: &mut Context) {
-        while let Some(event) = self.subscriber.take_event() {
-            match event {
-                StreamEvent::Batch(batch) => {
-                    self.proxy_link.send_pacer.observe_entry(context, &batch);
-                    self.unstable_log.append_batch(batch, context.settings.max_uncommitted_bytes);
-                }
-                StreamEvent::Started(position) => self.unstable_log.restart_at(position),
-                StreamEvent::Truncated => self.subscriber.restart_at(None, None),
-            }
-        }
-        self.apply_stable_log(context);
-        self.subscriber.poll(context);
-        if self.subscriber.is_current(context) {
-            self.revocations_valid_until = context.now + context.settings.revocation_timeout();
-        } else {
-            // A cluster without a leader says nothing about the paths to the proxies.
-            self.reachability = ProxyReachability::default();
-        }
-    }
-
-    fn apply_stable_log(&mut self, context: &Context) {
-        let stable_revision = self.subscriber.stable_revision();
-        self.reads.commit_revision = self.reads.commit_revision.max(stable_revision);
-        if let Some(position) = self.unstable_log.take_stable_start(stable_revision) {
-            self.filter = StaleFilter::new(compute_filter_size(context), position.revision);
-            self.outputs.push(GatewayOutput::FeedStarted(position.revision));
-        }
-        while let Some(batch) = self.unstable_log.take_stable_batch(stable_revision) {
-            if self.filter.entry_count() != compute_filter_size(context) {
-                self.filter = StaleFilter::new(compute_filter_size(context), batch.previous.revision);
-            }
-            let summary = self.filter.apply_batch(&batch);
-            self.outputs.push(GatewayOutput::Batch(batch, summary));
         }
     }
 

@@ -117,6 +117,8 @@ pub enum ReadError {
 pub struct BatchSummary {
     pub loop_count: u64,
     pub change_count: u64,
+    /// The transactions before an empty batch that the gateway has not received, because nobody reads its feed.
+    pub skipped_count: u64,
 }
 
 /// Every submission gets exactly one result, which repeats the caller's `ticket`, a value below 2^63.

@@ -12,7 +12,8 @@ use folkring_wire::batch::{CommittedBatch, Position};
 pub(crate) struct UnstableLog {
     /// A restart of the stream, which precedes `batches`.
     start: Option<Position>,
-    batches: VecDeque<CommittedBatch>,
+    /// Each with whether it is only the header of its entry.
+    batches: VecDeque<(CommittedBatch, bool)>,
     byte_count: usize,
 }
 
@@ -23,12 +24,12 @@ impl UnstableLog {
     }
 
     /// Beyond `max_bytes` it skips what it holds, and feed subscribers later read that from a sequencer.
-    pub fn append_batch(&mut self, batch: CommittedBatch, max_bytes: usize) {
+    pub fn append_batch(&mut self, batch: CommittedBatch, is_header: bool, max_bytes: usize) {
         if self.byte_count > max_bytes {
             self.restart_at(batch.previous);
         }
         self.byte_count += batch.count_bytes();
-        self.batches.push_back(batch);
+        self.batches.push_back((batch, is_header));
     }
 
     pub fn take_stable_start(&mut self, stable_revision: Revision) -> Option<Position> {
@@ -36,9 +37,10 @@ impl UnstableLog {
     }
 
     /// Call [`Self::take_stable_start`] first.
-    pub fn take_stable_batch(&mut self, stable_revision: Revision) -> Option<CommittedBatch> {
-        let batch = self.batches.pop_front_if(|first| first.position.revision <= stable_revision)?;
+    pub fn take_stable_batch(&mut self, stable_revision: Revision) -> Option<(CommittedBatch, bool)> {
+        let (batch, is_header) =
+            self.batches.pop_front_if(|(first, _)| first.position.revision <= stable_revision)?;
         self.byte_count -= batch.count_bytes();
-        Some(batch)
+        Some((batch, is_header))
     }
 }

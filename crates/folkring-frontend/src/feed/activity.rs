@@ -39,6 +39,11 @@ impl Service {
     pub async fn get_activity(&self, caller: &Caller, _: v1::GetActivityRequest) -> ApiResult<v1::Activity> {
         caller.check_book_access()?;
         self.confirm_caller(caller).await?;
+        if !self.core.view.borrow().map.wide().write_gateways_follow_log {
+            // This makes the gateway receive the log for a while, so that the next request finds changes.
+            let _ =
+                self.core.try_read(ReadRequest::Log { after_revision: self.feed.get_last_revision() }).await;
+        }
         let batches = self.feed.recent_loops.lock().0.clone();
         let frames =
             Vec::from_iter(self.feed.ring.borrow().list_newest_frames().take(SAMPLED_FRAME_COUNT).cloned());

@@ -55,7 +55,12 @@ async fn fill_ring(service: &Service, mut log_events: mpsc::UnboundedReceiver<Lo
         for event in events.drain(..) {
             match event {
                 LogEvent::Batch { batch, summary, load_percent } => {
-                    service.background.observe_batch(&batch, load_percent);
+                    // Skipped transactions also show that the cluster is busy.
+                    let mut previous = batch.previous;
+                    previous.revision.0 -= summary.skipped_count;
+                    service
+                        .background
+                        .observe_batch(&CommittedBatch { previous, ..batch.clone() }, load_percent);
                     service.authenticator.clock.observe_log_time(batch.log_time, std::time::Instant::now());
                     publisher.frame_interval.record_load(Instant::now(), load_percent);
                     publisher.push_batch(batch, summary);
@@ -89,7 +94,8 @@ impl Publisher<'_> {
         self.last_publish_time + self.frame_interval.compute_interval(write_count.min(subscriber_count))
     }
 
-    fn push_batch(&mut self, batch: CommittedBatch, BatchSummary { loop_count, change_count }: BatchSummary) {
+    fn push_batch(&mut self, batch: CommittedBatch, summary: BatchSummary) {
+        let BatchSummary { loop_count, change_count, skipped_count } = summary;
         if self.service.metrics.feed_stream_count.get() == 0
             && !self.builder.has_transactions()
             && let Some(frame) = Frame::create_deferred(&batch)
@@ -106,9 +112,13 @@ impl Publisher<'_> {
         }
         self.service.snapshots.observe_batch(&batch);
         let metrics = &self.service.metrics;
-        metrics.transaction_count.inc_by(batch.position.revision.0 - batch.previous.revision.0);
+        metrics
+            .transaction_count
+            .inc_by(batch.position.revision.0 - batch.previous.revision.0 + skipped_count);
         metrics.feed_change_count.inc_by(change_count);
-        if loop_count > 0 {
+        if skipped_count > 0 {
+            *self.service.feed.recent_loops.lock() = Default::default();
+        } else if loop_count > 0 {
             metrics.loop_count.inc_by(loop_count);
             self.service.feed.recent_loops.lock().push_batch(batch);
         }

@@ -2,6 +2,7 @@
 
 mod cache;
 mod partitions;
+mod write_gateways;
 
 use folkring_book::{Effect, MemberId, OfferStatus, OfferTerms, Operation, RejectionReason};
 use folkring_sim::{Envelope, MILLISECOND, MessageFate, SECOND, Workload};
