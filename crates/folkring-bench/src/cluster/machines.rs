@@ -212,6 +212,8 @@ fn select_machines<'a>(
         FaultTarget::BusiestShardLeader => find_busiest("shard"),
         FaultTarget::BusiestProxy => find_busiest("proxy"),
         FaultTarget::BusiestFeedServer => find_busiest("gateway"),
+        FaultTarget::BusiestLogServer => find_busiest("log_server"),
+        FaultTarget::BusiestCache => find_busiest("cache"),
         FaultTarget::FailureDomain => list_domain(random_machine),
         FaultTarget::CoordinatorDomain => {
             list_domain(select_machines(machines, samples, FaultTarget::BusiestCoordinator, random_value)[0])

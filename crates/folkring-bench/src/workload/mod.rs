@@ -231,6 +231,8 @@ pub enum FaultTarget {
     BusiestShardLeader,
     BusiestProxy,
     BusiestFeedServer,
+    BusiestLogServer,
+    BusiestCache,
     FailureDomain,
     CoordinatorDomain,
     All,
