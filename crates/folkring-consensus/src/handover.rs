@@ -59,7 +59,7 @@ impl Consensus {
     pub(crate) fn hand_over_if_slow(&mut self, context: &mut Context) {
         let faster_voters = self.list_successors().into_iter().filter_map(|voter| {
             // A voter with a slow disk sends its `Hello`s promptly, but acknowledges late.
-            let is_current = self.get_match_index(voter) >= self.timers.commit_indexes[0];
+            let is_current = self.get_match_index(voter) >= self.timers.commit_indexes[2];
             let delay = self.slow_leader.rate_successor(context, voter.node_id())?;
             (is_current && context.map().is_node_in_service(voter.node_id())).then_some((delay, voter))
         });

@@ -92,9 +92,15 @@ impl Consensus {
     pub fn list_live_sequencers(&self) -> Vec<LiveSequencer> {
         let peers = self.list_live_peers().map(|peer| {
             let raft_id = peer.sender.raft_id;
-            let has_membership = self.get_match_index(raft_id) >= self.applied().membership_index;
-            LiveSequencer { raft_id, is_caught_up: !peer.is_response_recovering && has_membership }
+            let match_index = self.get_match_index(raft_id);
+            LiveSequencer {
+                raft_id,
+                is_caught_up: !peer.is_response_recovering && match_index >= self.applied().membership_index,
+                is_lagging: match_index < self.timers.commit_indexes[ELECTION_TICKS - 1],
+            }
         });
-        peers.chain([LiveSequencer { raft_id: self.raft_id(), is_caught_up: true }]).collect()
+        peers
+            .chain([LiveSequencer { raft_id: self.raft_id(), is_caught_up: true, is_lagging: false }])
+            .collect()
     }
 }

@@ -28,8 +28,8 @@ pub(crate) struct Timers {
     failed_election_count: u32,
     heartbeat_last_index: u64,
     heartbeat_commit_index: u64,
-    /// At the last three ticks, oldest first.
-    pub commit_indexes: [u64; 3],
+    /// At the ticks of the last election timeout, newest first.
+    pub commit_indexes: [u64; ELECTION_TICKS],
     pub comparison_due_at: Instant,
     leader_probe_tick: usize,
 }
@@ -41,8 +41,8 @@ impl Consensus {
         let tick_interval = context.settings.election_timeout() / ELECTION_TICKS as u32;
         if self.timers.pacer.poll_periodic(context, tick_interval) {
             self.timers.tick_count += 1;
-            self.timers.commit_indexes.rotate_left(1);
-            self.timers.commit_indexes[2] = self.applied().index();
+            self.timers.commit_indexes.rotate_right(1);
+            self.timers.commit_indexes[0] = self.applied().index();
             self.outbox.send_delayed_response(context);
             if self.get_leader().is_some() {
                 self.timers.failed_election_count = 0;

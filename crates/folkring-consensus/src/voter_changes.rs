@@ -14,8 +14,10 @@ use folkring_wire::{ClusterMap, NodeId};
 #[derive(Clone, Copy, Debug)]
 pub struct LiveSequencer {
     pub raft_id: RaftId,
-    /// It has recovered, so it holds the whole log up to a recent entry.
+    /// It has recovered, so it holds the whole log up to the last membership.
     pub is_caught_up: bool,
+    /// It lacks an entry that committed an election timeout ago, so a quorum that needs it would wait.
+    pub is_lagging: bool,
 }
 
 /// Returns the next step toward a group with one voter for each live sequencer that is not retiring.
@@ -66,7 +68,13 @@ pub fn plan_voter_change(
         let predecessor = next.voters.iter().find(|voter| voter.node_id() == learner.node_id());
         let retiring = next.voters.iter().filter(|voter| is_retiring(voter.node_id()));
         let retiring = retiring.min_by_key(|&&voter| live.iter().any(|other| other.raft_id == voter));
-        if let Some(&replaced) = predecessor.or(retiring) {
+        let replaced = predecessor.or(retiring);
+        // A lagging voter is better only than one that does not answer.
+        let is_answering = |voter: &RaftId| live.iter().any(|other| other.raft_id == *voter);
+        if sequencer.is_lagging && replaced.map_or(!next.voters.iter().any(is_silent), is_answering) {
+            continue;
+        }
+        if let Some(&replaced) = replaced {
             next.voters.remove(&replaced);
             next.voters.insert(learner);
         } else if let Some(other) = spare_learner.take() {

@@ -1,7 +1,7 @@
 //! Operator commands. Each only records an intent in the map; the controller then carries it out.
 
 use folkring_book::{SLOT_COUNT, Slot, UnixMillis};
-use folkring_topology::{MAX_MACHINE_COUNT, MIN_VOTER_COUNT, add_node, assign_links};
+use folkring_topology::{MAX_MACHINE_COUNT, MIN_VOTER_COUNT, add_node, assign_links, check_plan};
 use folkring_wire::admin::AdminCommand;
 use folkring_wire::map::{MachineAddress, MachineSpec, REPLICA_COUNT, Retirement};
 use folkring_wire::{ClusterMap, MachineId, Role, ShardId};
@@ -42,6 +42,11 @@ pub fn execute_command(map: &mut ClusterMap, command: AdminCommand, now: UnixMil
             move_slots(&mut next, first_slot, last_slot, shard_id)?
         }
         AdminCommand::ChangeControls(command) => next.change_controls(command)?,
+        AdminCommand::SetLayout(change) => {
+            change.apply_to(&mut next);
+            check_plan(&next).map_err(|error| error.to_string())?;
+            next.extension.is_growth_pending |= next.layout().plan != map.layout().plan;
+        }
         // The leader removes the jump before it executes commands.
         AdminCommand::ConfirmTime => {}
     }

@@ -5,11 +5,12 @@ use folkring_topology::{MAX_SHARD_COUNT, compute_voter_count};
 use folkring_wire::Role;
 
 use crate::Assessment;
+use crate::width::is_width_changing;
 
 /// Growth waits until this share of the machines runs, so that it can use the new ones.
 const MIN_RUNNING_PERCENT: usize = 90;
 
-fn has_enough_hosts(placement: &Placement) -> bool {
+pub(crate) fn has_enough_hosts(placement: &Placement) -> bool {
     placement.hosts.len() * 100 >= placement.map.list_machines_in_service().count() * MIN_RUNNING_PERCENT
 }
 
@@ -68,7 +69,8 @@ pub(crate) fn adjust_stateless_roles(placement: &mut Placement) {
             let Some(host) = placement.select_host(role, None) else { break };
             placement.add_joining_node(host, role, None);
         }
-        if placement.map.list_nodes(role).any(|node_id| placement.map.joining_nodes.contains_key(&node_id)) {
+        let is_joining = |node_id| placement.map.joining_nodes.contains_key(&node_id);
+        if placement.map.list_nodes(role).any(is_joining) || is_width_changing(placement) {
             continue;
         }
         for _ in planned_count..node_count {

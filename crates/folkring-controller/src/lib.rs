@@ -15,6 +15,7 @@ mod slots;
 mod slow_machines;
 #[cfg(test)]
 mod tests;
+mod width;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use std::time::Duration;
 
 use folkring_role::Context;
 use folkring_topology::placement::Placement;
-use folkring_topology::{Fitness, align_zones, assign_jobs, assign_links};
+use folkring_topology::{Condition, Fitness, align_zones, assign_jobs, assign_links};
 use folkring_wire::map::Load;
 use folkring_wire::report::DurableReport;
 use folkring_wire::sequencer::entry::AppliedState;
@@ -50,6 +51,8 @@ pub struct Observations<'a> {
 struct Assessment {
     /// Nodes that serve, and have caught up if they hold data.
     healthy_nodes: BTreeSet<NodeId>,
+    /// Nodes that have been healthy, on a machine that is not slow, for half a `MOVE_INTERVAL`.
+    proven_nodes: BTreeSet<NodeId>,
     /// Nodes that are not healthy, although they have had the time to report to this leader.
     impaired_nodes: BTreeSet<NodeId>,
     /// Nodes that have been silent for long enough to be replaced.
@@ -72,6 +75,7 @@ struct Assessment {
     first_revisions: BTreeMap<NodeId, u64>,
     /// See [`Observations::waiting_successors`].
     waiting_successors: BTreeSet<NodeId>,
+    width: width::WidthProgress,
 }
 
 impl Assessment {
@@ -80,7 +84,12 @@ impl Assessment {
         let spec = assessed_map.nodes.get(&node_id);
         let is_unusable = spec.is_none_or(|spec| self.slow_machines.contains(&spec.machine_id));
         Fitness {
-            is_impaired: is_unusable || self.impaired_nodes.contains(&node_id),
+            condition: match &node_id {
+                id if is_unusable || self.impaired_nodes.contains(id) => Condition::Impaired,
+                id if self.proven_nodes.contains(id) => Condition::Proven,
+                id if self.healthy_nodes.contains(id) => Condition::Healthy,
+                _ => Condition::Unknown,
+            },
             delay: spec
                 .and_then(|spec| self.machine_delays.get(&spec.machine_id))
                 .copied()
@@ -96,6 +105,10 @@ pub struct Controller {
     /// The time for which this leader has seen each gateway in the map.
     #[serde(skip)]
     gateway_ages: BTreeMap<NodeId, Duration>,
+    /// The time for which each gateway and proxy has been healthy, on a machine that is not slow.
+    fit_durations: BTreeMap<NodeId, Duration>,
+    #[serde(skip)]
+    width_timers: width::WidthTimers,
     /// The time since most machines were last silent.
     observed_duration: Duration,
     load_duration: Duration,
@@ -133,6 +146,7 @@ impl ControllerRun {
         let mut placement = Placement::new(&mut map, is_usable, &assessment.dead_nodes);
         placement.machine_delays = assessment.machine_delays.clone();
         growth::add_storage_groups(&mut placement, &assessment);
+        width::adjust_width(&mut placement, &assessment);
         growth::adjust_stateless_roles(&mut placement);
         growth::add_sequencers(&mut placement);
         replacement::start_replacements(&mut placement, &assessment);
@@ -142,7 +156,7 @@ impl ControllerRun {
         let counts = placement.counts;
         companions::adjust_machine_logs(&mut map);
         companions::adjust_gateways(&mut map, &assessment, counts.sharing);
-        assign_jobs(&mut map, &counts, |node_id| assessment.get_fitness(&current, node_id));
+        assign_jobs(&mut map, &counts, is_move_due, |node_id| assessment.get_fitness(&current, node_id));
         slots::finish_moves(&mut map, &assessment);
         slots::fill_empty_shards(&mut map, &assessment);
         if let Some((slot_loads, min_hot_load)) = loads {
@@ -152,6 +166,7 @@ impl ControllerRun {
             || map.machines != current.machines
             || map.joining_nodes != current.joining_nodes
             || map.layout() != current.layout()
+            || map.wide() != current.wide()
         {
             tracing::info!(joining_nodes = ?map.joining_nodes, "changing the placement of nodes");
             assign_links(&mut map);
@@ -209,6 +224,7 @@ impl Controller {
             leader: Some(context.node_id),
             leader_load_percent: context.load_percent,
             waiting_successors: observations.waiting_successors.clone(),
+            width: self.width_timers.assess_progress(&context.settings, state),
             ..Assessment::default()
         };
         let joining_roles = Vec::from_iter(state.map.joining_nodes.keys().map(|id| state.map.nodes[id].role));
@@ -248,6 +264,7 @@ impl Controller {
         }
         assessment.slow_machines =
             self.machine_detectors.find_slow_machines(context, &state.map, &assessment.machine_delays);
+        assessment.proven_nodes = self.find_proven_nodes(context, &state.map, &assessment);
         let had_silences = !self.silences.is_empty();
         assessment.dead_nodes = select_dead_nodes(context, &state.map, &mut self.silences);
         self.observed_duration += context.settings.health_interval();
@@ -260,6 +277,27 @@ impl Controller {
                 node_ids.filter(|id| !assessment.healthy_nodes.contains(id)).collect();
         }
         assessment
+    }
+
+    fn find_proven_nodes(
+        &mut self,
+        context: &Context,
+        map: &ClusterMap,
+        assessment: &Assessment,
+    ) -> BTreeSet<NodeId> {
+        let previous_durations = std::mem::take(&mut self.fit_durations);
+        for &node_id in &assessment.healthy_nodes {
+            let spec = &map.nodes[&node_id];
+            if matches!(spec.role, Role::Gateway | Role::Proxy)
+                && !assessment.slow_machines.contains(&spec.machine_id)
+            {
+                let duration = previous_durations.get(&node_id).copied().unwrap_or_default();
+                self.fit_durations.insert(node_id, duration + context.settings.health_interval());
+            }
+        }
+        let proven =
+            self.fit_durations.iter().filter(|&(_, &duration)| duration >= slow_machines::MOVE_INTERVAL / 2);
+        proven.map(|(&node_id, _)| node_id).collect()
     }
 }
 

@@ -26,6 +26,14 @@ fn has_copy_source(map: &ClusterMap, assessment: &Assessment, node_id: NodeId) -
         || !map.slot_owners.contains(&shard_id)
 }
 
+/// A body counts when two servers have it, so the last ones would be lost if two live servers of a stripe left together.
+fn must_wait_for_peer(map: &ClusterMap, assessment: &Assessment, node_id: NodeId) -> bool {
+    let role = map.nodes[&node_id].role;
+    matches!(role, Role::LogServer(_))
+        && !assessment.dead_nodes.contains(&node_id)
+        && map.list_nodes(role).any(|peer| map.joining_nodes.contains_key(&peer))
+}
+
 /// Whether `predecessor` is a replica that works again, in a zone without another node of its shard but `successor`.
 fn is_copy_needless(
     map: &ClusterMap,
@@ -61,6 +69,7 @@ pub(crate) fn start_replacements(placement: &mut Placement, assessment: &Assessm
         let best_zone_index = (0..REPLICA_COUNT).min_by_key(|&index| peer_counts[index]).unwrap_or(0);
         if should_move(best_zone_index, true)
             && has_copy_source(placement.map, assessment, node_id)
+            && !must_wait_for_peer(placement.map, assessment, node_id)
             && let Some(host) = placement.select_host(role, Some(node_id))
             && should_move(placement.get_zone_index(host), placement.hosts[&host].is_empty())
             && (receivers.len() < max_receiver_count || receivers.contains(&host))

@@ -1,14 +1,19 @@
-//! What the capacity model derives from the planned load and the hardware.
+//! What the capacity model derives for the inline log, from the planned load and the hardware.
 
 use std::collections::BTreeMap;
 
 use folkring_topology::{TopologyError, TopologyOptions, assign_links, collect_relayed_slots, plan_cluster};
-use folkring_wire::map::{Load, LogSource, Plan, RelayTier};
+use folkring_wire::map::{Load, LogSource, Plan, RelayTier, WidePlan};
 use folkring_wire::{ClusterMap, NodeId, Role};
 
 fn plan_with(machine_count: usize, core_count: u16, plan: Plan) -> Result<ClusterMap, TopologyError> {
-    let options =
-        TopologyOptions { plan, core_counts: vec![core_count; machine_count], ..Default::default() };
+    let wide_plan = WidePlan { stripe_count: Some(0), cache_partition_count: Some(0), ..WidePlan::default() };
+    let options = TopologyOptions {
+        plan,
+        wide_plan,
+        core_counts: vec![core_count; machine_count],
+        ..Default::default()
+    };
     plan_cluster(vec![Default::default(); machine_count], &options)
 }
 

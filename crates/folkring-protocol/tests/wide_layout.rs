@@ -110,7 +110,33 @@ fn no_cache_or_proxy_is_below_a_feed_relay() {
 
 #[test]
 fn counts_beyond_the_limits_are_refused() {
-    assert_eq!(plan_with(100, 1, fix_counts(65, 0)), Err(TopologyError::StripeCount(65)));
-    assert_eq!(plan_with(100, 1, fix_counts(0, 257)), Err(TopologyError::PartitionCount(257)));
+    let describe_error = |plan| plan_with(100, 1, plan).unwrap_err().to_string();
+    assert_eq!(describe_error(fix_counts(65, 0)), "--stripes 65 is outside the range 0 to 64");
+    assert_eq!(describe_error(fix_counts(0, 257)), "--cache-partitions 257 is outside the range 0 to 256");
     assert_eq!(plan_with(3, 1, fix_counts(20, 10)), Err(TopologyError::TooManyWideNodes(80, 3)));
+}
+
+fn count_parts(machine_count: usize, scale: u64, want_count: usize) -> [usize; 2] {
+    let map =
+        plan_with(machine_count, scale, WidePlan { want_count: Some(want_count), ..WidePlan::default() })
+            .unwrap();
+    [map.wide().stripes.len(), map.wide().partitions.len()]
+}
+
+#[test]
+fn small_load_or_few_machines_stay_inline() {
+    for (machine_count, scale) in [(3, 1), (3, 20), (9, 10), (100, 1), (100, 4), (1_000, 1)] {
+        assert_eq!(count_parts(machine_count, scale, 1), [0, 0], "{machine_count} machines at scale {scale}");
+    }
+    assert_eq!(count_parts(30, 10, 1)[0], 0);
+}
+
+#[test]
+fn counts_grow_with_the_load_and_partitions_with_the_size_of_the_offers() {
+    let [at_10, at_20] = [count_parts(200, 10, 1), count_parts(500, 20, 1)];
+    assert!((0..2).all(|index| 2 <= at_10[index] && at_10[index] < at_20[index]), "{at_10:?} {at_20:?}");
+    assert_eq!(
+        [count_parts(100, 1, 16), count_parts(100, 1, 64), count_parts(200, 5, 16)],
+        [[0, 0], [0, 2], [0, 4]]
+    );
 }

@@ -77,6 +77,8 @@ fn plan_hosted_cluster(driver: &MachineAddress, machine_count: u16, scale: u8) -
     });
     let mut options = TopologyOptions::default();
     options.plan.load = Load::from_scale(scale.into());
+    // The driver plays only the neighbours of an inline cluster.
+    (options.wide_plan.stripe_count, options.wide_plan.cache_partition_count) = (Some(0), Some(0));
     let map = plan_cluster(addresses.collect(), &options)?;
     ensure!(
         RoleCounts::new(&map).sharing == Sharing::None,

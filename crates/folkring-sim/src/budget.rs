@@ -49,10 +49,11 @@ impl BudgetRun {
         Self::from_simulation(Simulation::new(Self::build_config(machine_count)), scale)
     }
 
-    /// The cluster is planned for scale 1, or from 300 machines on for scale 10.
+    /// The cluster is inline, and planned for scale 1, or from 300 machines on for scale 10.
     pub fn build_config(machine_count: usize) -> SimulationConfig {
         let mut topology = TopologyOptions::default();
         topology.plan.load = Load::from_scale(if machine_count < 300 { 1 } else { 10 });
+        (topology.wide_plan.stripe_count, topology.wide_plan.cache_partition_count) = (Some(0), Some(0));
         SimulationConfig {
             topology,
             // The nodes have no CPU load from which to derive a tick. Latency limits must hold at these long ones.

@@ -72,6 +72,7 @@ impl SimulationConfig {
             proxy_count: Some(3),
             write_gateway_count: Some(4),
         };
+        self.set_wide_layout(0, 0);
     }
 
     /// Fixes the counts of the wide path; 0 is inline. The new nodes share the machines unless there are about 30.

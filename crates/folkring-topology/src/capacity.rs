@@ -11,6 +11,7 @@ use folkring_wire::ClusterMap;
 use folkring_wire::map::{Load, Plan, REPLICA_COUNT};
 
 use crate::costs::{Costs, PEAK_FACTOR};
+use crate::width::plan_width;
 use crate::{CACHE_COPY_COUNT, Width, compute_voter_count};
 
 const ZONE_COUNT: usize = REPLICA_COUNT;
@@ -19,12 +20,14 @@ const MAX_OVERCOMMIT: f64 = 1e6;
 /// Half of the 4 GiB that a core is assumed to have; the rest is for old versions, buffers and the page cache.
 const OFFER_BYTES_PER_CORE: f64 = (2_u64 << 30) as f64;
 const BYTES_PER_OFFER: f64 = 200.0;
+/// For each want after the first.
+const BYTES_PER_WANT: f64 = 12.0;
 /// The cores that a node with one thread can use, because the kernel handles its packets on another.
 const SERIAL_CORE_COUNT: usize = 2;
 /// The cores that a gateway, or the replicas of a storage machine, can use.
 const PARALLEL_CORE_COUNT: usize = 4;
 /// The feed relays of one zone that subscribe to the stripes, if no zone relay is above them.
-const MAX_FEED_ROOT_COUNT: usize = 2;
+pub(crate) const MAX_FEED_ROOT_COUNT: usize = 2;
 /// Each further replica on a core costs it wakeups, and a single one is no faster.
 const SHARDS_PER_CORE: usize = 2;
 
@@ -62,12 +65,13 @@ pub struct RoleCounts {
 }
 
 #[derive(Clone, Copy)]
-struct Model {
+pub(crate) struct Model {
     plan: Plan,
+    pub want_count: usize,
     width: Width,
-    machine_count: usize,
+    pub machine_count: usize,
     /// Of the median machine.
-    core_count: usize,
+    pub core_count: usize,
     voter_count: usize,
     /// Storage groups are never removed, and each needs a machine of every zone.
     min_group_count: usize,
@@ -75,7 +79,7 @@ struct Model {
 }
 
 impl Model {
-    fn new(map: &ClusterMap, width: Width) -> Self {
+    pub fn new(map: &ClusterMap, width: Width) -> Self {
         let (mut core_counts, mut zone_sizes) = (Vec::new(), [0; ZONE_COUNT]);
         for machine_id in map.list_machines_in_service() {
             core_counts.push(map.get_core_count(machine_id));
@@ -84,6 +88,7 @@ impl Model {
         core_counts.sort_unstable();
         Self {
             plan: map.layout().plan,
+            want_count: map.wide().plan.want_count.unwrap_or(1),
             width,
             machine_count: core_counts.len(),
             core_count: core_counts[(core_counts.len() - 1) / 2],
@@ -93,19 +98,30 @@ impl Model {
         }
     }
 
+    pub fn count_serial_cores(&self) -> usize {
+        self.core_count.min(SERIAL_CORE_COUNT)
+    }
+
+    pub fn build_costs(&self, overcommit: f64) -> Costs {
+        Costs::new(self.plan.load, self.want_count, self.width, overcommit)
+    }
+
+    fn get_bytes_per_offer(&self) -> f64 {
+        BYTES_PER_OFFER + BYTES_PER_WANT * (self.want_count - 1) as f64
+    }
+
     /// Returns the counts, and whether the machines have enough cores for them if all roles share all machines.
     fn count_roles(&self, overcommit: f64) -> (RoleCounts, bool) {
         let Self { plan, width, machine_count, core_count, voter_count, .. } = *self;
-        let [serial_cores, parallel_cores] =
-            [SERIAL_CORE_COUNT, PARALLEL_CORE_COUNT].map(|max| core_count.min(max));
+        let (serial_cores, parallel_cores) = (self.count_serial_cores(), core_count.min(PARALLEL_CORE_COUNT));
         let [serial_budget, parallel_budget] =
             [serial_cores, parallel_cores].map(|count| count as f64 * overcommit);
-        let mut costs = Costs::new(plan.load, overcommit);
-        costs.width = width;
+        let costs = self.build_costs(overcommit);
 
         // Memory cannot be overcommitted beyond its reserve.
-        let offer_bytes =
-            plan.load.open_offer_count as f64 * BYTES_PER_OFFER * (PEAK_FACTOR / overcommit).max(1.0);
+        let offer_bytes = plan.load.open_offer_count as f64
+            * self.get_bytes_per_offer()
+            * (PEAK_FACTOR / overcommit).max(1.0);
         let memory_group_count = (offer_bytes / OFFER_BYTES_PER_CORE / core_count as f64).ceil() as usize;
         let group_count = costs.build_storage().count_nodes(parallel_budget).max(memory_group_count);
         let group_count = plan
@@ -190,12 +206,7 @@ impl Model {
 impl RoleCounts {
     /// The counts for the plan of `map`, on its machines in service.
     pub fn new(map: &ClusterMap) -> Self {
-        let plan = map.wide().plan;
-        let partition_count = plan.cache_partition_count.unwrap_or(0);
-        let write_gateways_follow_log =
-            partition_count == 0 || plan.write_gateways_follow_log.unwrap_or(true);
-        let stripe_count = plan.stripe_count.unwrap_or(0);
-        Self::with_width(map, Width { stripe_count, partition_count, write_gateways_follow_log })
+        Self::with_width(map, plan_width(map))
     }
 
     pub(crate) fn with_width(map: &ClusterMap, width: Width) -> Self {
@@ -219,11 +230,11 @@ impl RoleCounts {
 /// What the layout of `map` sustains with a third in reserve, by the model. It is at most the planned request rate.
 pub fn estimate_capacity(map: &ClusterMap) -> Load {
     let counts = RoleCounts::new(map);
-    let Model { plan, core_count, min_group_count, .. } = Model::new(map, counts.width);
+    let model @ Model { plan, core_count, min_group_count, .. } = Model::new(map, counts.width);
     let offer_bytes = (min_group_count * core_count) as f64 * OFFER_BYTES_PER_CORE / PEAK_FACTOR;
     Load {
         requests_per_s: (plan.load.requests_per_s as f64 / counts.overcommit) as u64,
-        open_offer_count: (offer_bytes / BYTES_PER_OFFER) as u64,
+        open_offer_count: (offer_bytes / model.get_bytes_per_offer()) as u64,
         feed_count: (plan.load.feed_count as f64 / counts.overcommit) as u64,
     }
 }

@@ -7,7 +7,10 @@ use std::ops::{Add, Mul};
 
 use folkring_wire::map::{Load, REPLICA_COUNT};
 
-use crate::{CACHE_COPY_COUNT, Width};
+use crate::width::{
+    CACHE_COPY_COUNT, CANDIDATE_MEGABYTES_PER_S, LOG_SERVER_LOAD, LOOKUP_LOAD, LOOKUP_MEGABYTES_PER_S,
+    UNFILTERED_FACTOR, Width,
+};
 
 /// A third of each budget is kept in reserve, which absorbs a burst of this factor or the loss of one zone.
 pub(crate) const PEAK_FACTOR: f64 = 1.5;
@@ -24,6 +27,8 @@ const CACHE_MEGABYTES_PER_S: f64 = 1.2;
 const GATEWAY_MEGABYTES_PER_S: f64 = 1.1;
 /// What one subscriber receives in the compact encoding.
 const FEED_MEGABYTES_PER_S: f64 = 0.5;
+/// What each want after the first adds to those streams.
+const WANT_MEGABYTES_PER_S: f64 = 0.06;
 /// In cores: applying the log to a stale filter or to a cache.
 const FOLLOWING_LOAD: f64 = 0.01;
 /// In cores: encoding the feed.
@@ -31,18 +36,6 @@ const ENCODING_LOAD: f64 = 0.005;
 /// Above scale 1, the clients' messages grow in size rather than in number.
 const CLIENT_MESSAGES_PER_S: f64 = 16_000.0;
 const FEED_FRAMES_PER_S: f64 = 40.0;
-/// The candidates that proxies send to the leader or to one log server.
-const CANDIDATE_MEGABYTES_PER_S: f64 = 2.4;
-/// In cores: certifying the candidates and building their transactions.
-const CERTIFYING_LOAD: f64 = 0.03;
-/// In cores: extracting the keys of the bodies, and building and slicing their transactions.
-const LOG_SERVER_LOAD: f64 = 0.04;
-/// The lookups that one copy of the partitions receives, with its replies.
-const LOOKUP_MEGABYTES_PER_S: f64 = 3.0;
-/// In cores: answering those lookups.
-const LOOKUP_LOAD: f64 = 0.03;
-/// The lookups grow by this factor without the gateways' stale filters.
-const UNFILTERED_FACTOR: f64 = 1.3;
 
 /// Work per second. Packets and bytes count both directions and TCP acknowledgements.
 #[derive(Clone, Copy)]
@@ -117,7 +110,9 @@ fn compute_slice_share(slice_count: usize) -> f64 {
 
 /// The work of each job at the peak of one load.
 pub(crate) struct Costs {
-    pub width: Width,
+    width: Width,
+    /// What the wants after the first add to the log, its projections and the feed.
+    want_megabytes_per_s: f64,
     peak_scale: f64,
     feed_count: f64,
     ticks_per_s: f64,
@@ -126,12 +121,13 @@ pub(crate) struct Costs {
 
 impl Costs {
     /// Overcommitted machines get a longer tick, which saves packets but no bytes.
-    pub fn new(load: Load, overcommit: f64) -> Self {
+    pub fn new(load: Load, want_count: usize, width: Width, overcommit: f64) -> Self {
         let (scale, tick_factor) = (load.get_request_scale(), overcommit.sqrt());
         // About what a one-core leader derives at this scale.
         let tick_ms = (5.0 + 1.1 * scale).min(25.0) * tick_factor;
         Self {
-            width: Width::INLINE,
+            width,
+            want_megabytes_per_s: WANT_MEGABYTES_PER_S * (want_count - 1) as f64,
             peak_scale: scale * PEAK_FACTOR,
             feed_count: load.feed_count as f64,
             ticks_per_s: 1_000.0 / tick_ms,
@@ -150,7 +146,8 @@ impl Costs {
 
     /// Sending or receiving the log, or its projection, once.
     fn compute_stream_work(&self, megabytes_per_s: f64, processing_load: f64) -> Work {
-        self.compute_tick_work(2) + self.compute_data_work(megabytes_per_s, processing_load)
+        self.compute_tick_work(2)
+            + self.compute_data_work(megabytes_per_s + self.want_megabytes_per_s, processing_load)
     }
 
     /// What a consumer of the stripes does in addition to one subscription.
@@ -173,8 +170,8 @@ impl Costs {
     }
 
     pub fn build_feed_gateway(&self) -> Job {
-        let feed =
-            Work::from_packets(2.0 * FEED_FRAMES_PER_S) + self.compute_data_work(FEED_MEGABYTES_PER_S, 0.0);
+        let feed = Work::from_packets(2.0 * FEED_FRAMES_PER_S)
+            + self.compute_data_work(FEED_MEGABYTES_PER_S + self.want_megabytes_per_s, 0.0);
         Job {
             repeated: self.compute_stream_work(GATEWAY_MEGABYTES_PER_S, FOLLOWING_LOAD + ENCODING_LOAD),
             divided: feed * self.feed_count,
@@ -242,7 +239,7 @@ impl Costs {
         Job {
             repeated: self.compute_stream_work(LOG_MEGABYTES_PER_S, 0.0) * 3.0,
             divided: self.compute_tick_work(packets_per_tick)
-                + self.compute_data_work(CANDIDATE_MEGABYTES_PER_S, CERTIFYING_LOAD),
+                + self.compute_data_work(CANDIDATE_MEGABYTES_PER_S, 0.03),
         }
     }
 

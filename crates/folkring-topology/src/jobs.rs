@@ -9,26 +9,49 @@ use folkring_wire::{ClusterMap, NodeId, Role};
 
 use crate::RoleCounts;
 
+/// What is known about a node, from the best to the worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Condition {
+    /// It has been healthy and prompt for a while. Only such a spare takes a job merely to even out the zones.
+    #[default]
+    Proven,
+    Healthy,
+    /// It has not had the time to report to this leader.
+    Unknown,
+    /// It gives up its job if a spare is in a better condition.
+    Impaired,
+}
+
 /// How well a node would do a job. The best one is the least.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fitness {
-    /// The node gives up its job if a spare is not impaired.
-    pub is_impaired: bool,
+    pub condition: Condition,
     pub delay: std::time::Duration,
 }
 
-/// Call [`crate::assign_links`] afterwards.
-pub fn assign_jobs(map: &mut ClusterMap, counts: &RoleCounts, get_fitness: impl Fn(NodeId) -> Fitness) {
+/// Unless `evens_zones` is set, only an impaired node gives up its job. Call [`crate::assign_links`] afterwards.
+pub fn assign_jobs(
+    map: &mut ClusterMap,
+    counts: &RoleCounts,
+    evens_zones: bool,
+    get_fitness: impl Fn(NodeId) -> Fitness,
+) {
     let gateways: Vec<_> = map.list_nodes(Role::Gateway).collect();
-    let write_gateways =
-        select_nodes(map, &map.layout().write_gateways, &gateways, counts.write_gateway_count, &get_fitness);
+    let write_gateways = select_nodes(
+        map,
+        &map.layout().write_gateways,
+        &gateways,
+        counts.write_gateway_count,
+        evens_zones,
+        &get_fitness,
+    );
 
     // A joining proxy is on standby, so that it gets no write gateway before it has caught up.
     let proxies: Vec<_> =
         map.list_nodes(Role::Proxy).filter(|proxy| !map.joining_nodes.contains_key(proxy)).collect();
     let mut active = proxies.clone();
     active.retain(|proxy| !map.layout().standby_proxies.contains(proxy));
-    let active = select_nodes(map, &active, &proxies, counts.active_proxy_count, &get_fitness);
+    let active = select_nodes(map, &active, &proxies, counts.active_proxy_count, evens_zones, &get_fitness);
     let standby_proxies = map.list_nodes(Role::Proxy).filter(|proxy| !active.contains(proxy)).collect();
 
     let layout = &mut map.extension.layout;
@@ -36,12 +59,13 @@ pub fn assign_jobs(map: &mut ClusterMap, counts: &RoleCounts, get_fitness: impl 
 }
 
 /// Selects `count` of `candidates`, evenly from the zones. A node of `previous` keeps its index, unless it is impaired
-/// or its zone has more than its share, and a spare would improve on that.
+/// or its zone has more than its share, and a proven spare would improve on that.
 fn select_nodes(
     map: &ClusterMap,
     previous: &[NodeId],
     candidates: &[NodeId],
     count: usize,
+    evens_zones: bool,
     get_fitness: impl Fn(NodeId) -> Fitness,
 ) -> Vec<NodeId> {
     let mut spares: BTreeSet<_> = candidates.iter().copied().collect();
@@ -66,12 +90,16 @@ fn select_nodes(
         }
         let best = spares.iter().copied().min_by_key(|&node_id| {
             let (fitness, machine_id) = (get_fitness(node_id), map.nodes[&node_id].machine_id);
-            let is_impaired = fitness.is_impaired || map.retired_machines.contains_key(&machine_id);
             let is_change = Some(node_id) != holder;
+            let condition = match fitness.condition {
+                _ if map.retired_machines.contains_key(&machine_id) => Condition::Impaired,
+                Condition::Healthy | Condition::Unknown if !is_change => Condition::Proven,
+                condition => condition,
+            };
             let zone_count = zone_counts.get(&map.get_zone(node_id)).copied().unwrap_or(0);
             (
-                is_impaired,
-                is_impaired && is_change,
+                condition,
+                is_change && (condition == Condition::Impaired || !evens_zones),
                 zone_count,
                 is_change,
                 holder.is_some_and(|holder| map.get_zone(holder) != map.get_zone(node_id)),

@@ -7,6 +7,7 @@
 mod capacity;
 mod costs;
 mod jobs;
+mod limits;
 mod links;
 mod parents;
 pub mod placement;
@@ -19,14 +20,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_book::SLOT_COUNT;
 use folkring_wire::map::{
-    MAX_PARTITION_COUNT, MAX_STRIPE_COUNT, MachineAddress, MachineSpec, NodeSpec, Plan, REPLICA_COUNT,
-    ServiceState, WidePlan,
+    MachineAddress, MachineSpec, NodeSpec, Plan, REPLICA_COUNT, ServiceState, WidePlan,
 };
 use folkring_wire::{ClusterMap, MachineId, NodeId, Role, ShardId};
 use thiserror::Error;
 
 pub use self::capacity::{RoleCounts, Sharing, estimate_capacity};
-pub use self::jobs::{Fitness, assign_jobs};
+pub use self::jobs::{Condition, Fitness, assign_jobs};
+use self::limits::MAX_WIDE_NODES_PER_MACHINE;
+pub use self::limits::check_plan;
 pub use self::links::{assign_links, transfer_links};
 use self::placement::{Placement, group_nodes_by_machine};
 pub use self::storage_links::collect_relayed_slots;
@@ -37,8 +39,6 @@ pub const MAX_MACHINE_COUNT: usize = 2_000;
 pub const MAX_SHARD_COUNT: usize = 1_024;
 pub const MIN_VOTER_COUNT: usize = 3;
 const MAX_VOTER_COUNT: usize = 5;
-/// Each node takes one of its machine's ports, and there are twice as many caches while their ranges change.
-const MAX_WIDE_NODES_PER_MACHINE: usize = 24;
 
 #[derive(Clone, Debug, Default)]
 pub struct TopologyOptions {
@@ -55,10 +55,8 @@ pub enum TopologyError {
     MachineCount(usize),
     #[error("shard count {0} is outside the range 1 to {MAX_SHARD_COUNT}")]
     ShardCount(usize),
-    #[error("stripe count {0} is outside the range 0 to {MAX_STRIPE_COUNT}")]
-    StripeCount(usize),
-    #[error("cache partition count {0} is outside the range 0 to {MAX_PARTITION_COUNT}")]
-    PartitionCount(usize),
+    #[error("{name} {value} is outside the range {min} to {max}")]
+    OutOfRange { name: &'static str, value: u64, min: u64, max: u64 },
     #[error(
         "the stripes and cache partitions need {0} nodes, and {1} machines run at most {MAX_WIDE_NODES_PER_MACHINE} each"
     )]
@@ -101,7 +99,6 @@ pub fn plan_cluster(
     if let Some(shard_count) = options.shard_count.filter(|count| !(1..=MAX_SHARD_COUNT).contains(count)) {
         return Err(TopologyError::ShardCount(shard_count));
     }
-    check_wide_plan(options.wide_plan, machine_count)?;
     let zones = assign_zones(&addresses);
     let machines = addresses.into_iter().zip(zones).map(|(address, zone)| MachineSpec { address, zone });
     let mut map = ClusterMap {
@@ -110,31 +107,17 @@ pub fn plan_cluster(
         next_node_id: NodeId(1),
         ..ClusterMap::default()
     };
+    map.extension.has_stable_prefix = true;
     (map.extension.layout.plan, map.extension.wide.plan) = (options.plan, options.wide_plan);
+    check_plan(&map)?;
     (0..).zip(&options.core_counts).for_each(|(index, &count)| map.set_core_count(MachineId(index), count));
     let counts =
         place_nodes(&mut map, options.shard_count).ok_or(TopologyError::TooFewMachines(machine_count))?;
     map.slot_owners =
         (0..SLOT_COUNT).map(|slot| ShardId((slot * map.shards.len() / SLOT_COUNT) as u16)).collect();
-    assign_jobs(&mut map, &counts, |_| Fitness::default());
+    assign_jobs(&mut map, &counts, true, |_| Fitness::default());
     assign_links(&mut map);
     Ok(map)
-}
-
-pub fn check_wide_plan(plan: WidePlan, machine_count: usize) -> Result<(), TopologyError> {
-    let [stripe_count, partition_count] =
-        [plan.stripe_count, plan.cache_partition_count].map(Option::unwrap_or_default);
-    if stripe_count > MAX_STRIPE_COUNT {
-        return Err(TopologyError::StripeCount(stripe_count));
-    }
-    if partition_count > MAX_PARTITION_COUNT {
-        return Err(TopologyError::PartitionCount(partition_count));
-    }
-    let node_count = Width { stripe_count, partition_count, ..Width::INLINE }.count_nodes();
-    if node_count > machine_count * MAX_WIDE_NODES_PER_MACHINE {
-        return Err(TopologyError::TooManyWideNodes(node_count, machine_count));
-    }
-    Ok(())
 }
 
 /// Packs whole failure domains into three zones of similar size. With fewer than three domains, no placement

@@ -125,7 +125,7 @@ impl<'a> Placement<'a> {
         });
         let sibling_host = sibling.map(|(&node_id, _)| get_machine(node_id));
         // A retired machine must become empty even if every other one already runs its stateless role.
-        let may_repeat_role = !matches!(role, Role::Shard(_) | Role::Sequencer)
+        let may_repeat_role = matches!(role, Role::Proxy | Role::Relay(_))
             && source.is_some_and(|source| self.map.retired_machines.contains_key(&source));
         let candidates = self.hosts.iter().filter(|(_, roles)| may_repeat_role || !roles.contains(&role));
         let vacates_source =

@@ -1,10 +1,46 @@
 //! Chooses the parts of the wide path that a planned load needs. `journal/wide-layouts.md` has the source of each constant.
 
 use folkring_wire::ClusterMap;
-use folkring_wire::map::{REPLICA_COUNT, ServiceState};
+use folkring_wire::map::{MAX_PARTITION_COUNT, MAX_STRIPE_COUNT, REPLICA_COUNT, ServiceState};
 
+use crate::RoleCounts;
+use crate::capacity::{MAX_FEED_ROOT_COUNT, Model};
+
+// When each part is used. A scale is per core that a node with one thread can use, and counts only as far as the machines
+// could carry it inline.
+/// Above this, the leader and the followers no longer keep up with the whole log.
+const MAX_INLINE_SCALE: f64 = 5.0;
+/// Above this, following the whole log takes more than a fifth of the budget of a proxy or a write gateway.
+const MAX_FOLLOWED_SCALE: f64 = 5.0;
+/// A running cluster keeps a part down to this share of the threshold at which it was added.
+const NARROWING_FACTOR: f64 = 0.8;
+
+// The memory of the caches.
+/// The default of `proxy_cache_bytes`. A larger book needs partitions.
+const MAX_CACHE_BYTES: f64 = (2_560_u64 << 20) as f64;
+/// Of that, what the partitions are planned to fill.
+const CACHE_FILL_FACTOR: f64 = 0.8;
+const CACHE_BYTES_PER_OFFER: f64 = 90.0;
+const CACHE_BYTES_PER_WANT: f64 = 9.0;
+/// Caches take at most one in this many of the cluster's cores.
+const CORES_PER_CACHE: usize = 4;
 /// A proxy asks both copies of a partition, and they are in different zones.
 pub const CACHE_COPY_COUNT: usize = 2;
+
+// The work at scale 1, from which `costs` derives the counts. Loads are in cores.
+/// The candidates that proxies send to the leader, or to the log servers of one zone.
+pub(crate) const CANDIDATE_MEGABYTES_PER_S: f64 = 2.4;
+/// Extracting the keys of those bodies, and building and slicing their transactions.
+pub(crate) const LOG_SERVER_LOAD: f64 = 0.04;
+/// The lookups that one copy of the partitions receives, with its replies.
+pub(crate) const LOOKUP_MEGABYTES_PER_S: f64 = 3.0;
+/// Answering those lookups.
+pub(crate) const LOOKUP_LOAD: f64 = 0.03;
+/// The work of proxies and caches grows by this factor without the gateways' stale filters.
+pub(crate) const UNFILTERED_FACTOR: f64 = 1.3;
+
+/// The counts of stripes, partitions, proxies and storage groups depend on each other, and settle in this many rounds.
+const ROUND_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Width {
@@ -31,4 +67,62 @@ impl Width {
     pub(crate) fn count_nodes(self) -> usize {
         self.stripe_count * REPLICA_COUNT + self.partition_count * CACHE_COPY_COUNT
     }
+}
+
+/// The stripes and the partitions that `map` has or is about to have.
+fn count_current_parts(map: &ClusterMap) -> [usize; 2] {
+    let stripe_count = map.wide().stripes.len() - map.list_stripes(ServiceState::Draining).count();
+    let partition_counts =
+        [ServiceState::Joining, ServiceState::Open].map(|state| map.list_partitions(state).count());
+    [stripe_count, partition_counts.into_iter().find(|&count| count > 0).unwrap_or(0)]
+}
+
+/// The operator's counts, and for the others those that the planned load needs.
+pub(crate) fn plan_width(map: &ClusterMap) -> Width {
+    let (plan, load, model) = (map.wide().plan, map.layout().plan.load, Model::new(map, Width::INLINE));
+    let [current_stripe_count, current_partition_count] = count_current_parts(map);
+    let serial_cores = model.count_serial_cores() as f64;
+    let scale =
+        load.get_request_scale() / RoleCounts::with_width(map, Width::INLINE).overcommit / serial_cores;
+    let exceeds = |value, limit, is_used| value > limit * if is_used { NARROWING_FACTOR } else { 1.0 };
+    let book_bytes = load.open_offer_count as f64
+        * (CACHE_BYTES_PER_OFFER + CACHE_BYTES_PER_WANT * model.want_count as f64);
+    let max_partition_count = (model.machine_count * model.core_count / CORES_PER_CACHE / CACHE_COPY_COUNT)
+        .min(MAX_PARTITION_COUNT);
+    let needs_stripes = exceeds(scale, MAX_INLINE_SCALE, current_stripe_count > 0);
+    let needs_partitions = max_partition_count > 1
+        && (exceeds(scale, MAX_FOLLOWED_SCALE, current_partition_count > 0)
+            || exceeds(book_bytes, MAX_CACHE_BYTES, current_partition_count > 0));
+    let needs_filters = !exceeds(scale, MAX_FOLLOWED_SCALE, !map.wide().write_gateways_follow_log);
+    let apply_plan = |stripe_count: usize, partition_count: usize| {
+        let partition_count =
+            plan.cache_partition_count.unwrap_or(partition_count * usize::from(needs_partitions));
+        Width {
+            stripe_count: plan.stripe_count.unwrap_or(stripe_count * usize::from(needs_stripes)),
+            partition_count,
+            write_gateways_follow_log: partition_count == 0
+                || plan.write_gateways_follow_log.unwrap_or(needs_filters),
+        }
+    };
+    let memory_partition_count = (book_bytes / MAX_CACHE_BYTES / CACHE_FILL_FACTOR).ceil() as usize;
+    let mut width = apply_plan(1, 1);
+    for _ in (0..ROUND_COUNT).filter(|_| needs_stripes || needs_partitions) {
+        let RoleCounts { overcommit, active_proxy_count, storage_group_count, .. } =
+            RoleCounts::with_width(map, width);
+        let (costs, budget) = (Model::new(map, width).build_costs(overcommit), serial_cores * overcommit);
+        let log_server = costs.build_log_server(active_proxy_count, storage_group_count, MAX_FEED_ROOT_COUNT);
+        let partition_count =
+            costs.build_cache(active_proxy_count).count_nodes(budget).max(memory_partition_count);
+        width = apply_plan(
+            log_server.count_nodes(budget).min(MAX_STRIPE_COUNT),
+            partition_count.min(max_partition_count),
+        );
+    }
+    // Other ranges make every cache copy the book again, so a surplus remains until it is half of the nodes.
+    let keep_surplus =
+        |count: usize, current: usize| if (count..2 * count).contains(&current) { current } else { count };
+    apply_plan(
+        keep_surplus(width.stripe_count, current_stripe_count),
+        keep_surplus(width.partition_count, current_partition_count),
+    )
 }

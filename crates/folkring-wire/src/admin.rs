@@ -54,6 +54,8 @@ pub enum AdminCommand {
     /// Accepts a forward jump of the clocks at once.
     ConfirmTime,
     ChangeControls(ControlCommand),
+    /// Changes the planned load or the counts of the wide path. The controller then moves toward the new layout.
+    SetLayout(crate::map::LayoutChange),
 }
 
 impl AdminCommand {

@@ -3,6 +3,7 @@
 mod controls;
 mod extension;
 mod layout;
+mod layout_change;
 mod revocation;
 mod role;
 mod time_floors;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::controls::{ControlChange, ControlCommand, Controls};
 pub use self::extension::MapExtension;
 pub use self::layout::{Layout, Load, Plan};
+pub use self::layout_change::{LayoutChange, Override};
 pub use self::revocation::{Authorization, Revocations, TokenIdentity, compute_fingerprint};
 pub use self::role::{RelayTier, Role};
 pub use self::time_floors::TimeFloors;

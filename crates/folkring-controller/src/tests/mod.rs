@@ -2,6 +2,7 @@
 
 mod model;
 mod sizing;
+mod width;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -12,7 +12,7 @@ use folkring_wire::batch::Control;
 use folkring_wire::codec::encode_value;
 use folkring_wire::map::{Load, LogSource, Plan, REPLICA_COUNT};
 use folkring_wire::report::DurableReport;
-use folkring_wire::sequencer::entry::{AppliedState, EntryHeader, LogEntry};
+use folkring_wire::sequencer::entry::{AppliedState, EntryHeader, LogEntry, ResumeIndexes};
 use folkring_wire::sequencer::membership::{Membership, RaftId};
 use folkring_wire::status::{
     FEEDS_GAUGE, MachineReport, NodeHealth, NodeStatus, OPEN_OFFERS_GAUGE, OWN_DELAY_GAUGE, REQUESTS_GAUGE,
@@ -50,7 +50,10 @@ impl Model {
     }
 
     pub fn from_plan(machine_count: usize, plan: Plan) -> Self {
-        let options = TopologyOptions { plan, ..TopologyOptions::default() };
+        Self::from_options(machine_count, TopologyOptions { plan, ..TopologyOptions::default() })
+    }
+
+    pub fn from_options(machine_count: usize, options: TopologyOptions) -> Self {
         let mut model =
             Self::from_map(plan_cluster(vec![Default::default(); machine_count], &options).unwrap());
         model.run_for(10);
@@ -86,7 +89,13 @@ impl Model {
     pub fn commit_map(&mut self, mut map: ClusterMap) {
         self.check_transition(&map);
         (map.version, self.map_age_s) = (self.state.map.version + 1, 0);
-        let header = EntryHeader { control: Some(Control::Map(Arc::new(map))), ..EntryHeader::default() };
+        self.commit_entry(EntryHeader {
+            control: Some(Control::Map(Arc::new(map))),
+            ..EntryHeader::default()
+        });
+    }
+
+    fn commit_entry(&mut self, header: EntryHeader) {
         let entry = LogEntry {
             index: self.state.index() + 1,
             term: 1,
@@ -116,6 +125,7 @@ impl Model {
             }
         }
         assert!(map.list_nodes(Role::Gateway).next().is_some());
+        super::width::check_wide_transition(self, map);
     }
 
     pub fn is_caught_up(&self, node_id: NodeId) -> bool {
@@ -139,6 +149,13 @@ impl Model {
             self.request_count += self.load.requests_per_s;
             let reports = self.collect_reports();
             self.change_membership();
+            let mut replicas = self.state.map.shards.iter().flat_map(|shard| shard.replicas);
+            if replicas.all(|replica| reports.contains_key(&replica)) {
+                let indexes =
+                    ResumeIndexes { all_replicas: self.state.index(), majority: self.state.index() };
+                let resume_indexes = Some(Arc::new(vec![indexes; self.state.map.shards.len()]));
+                self.commit_entry(EntryHeader { resume_indexes, ..EntryHeader::default() });
+            }
             self.slot_loads.iter_mut().zip(&self.slot_writes_per_s).for_each(|(load, rate)| *load += rate);
             let observations = Observations {
                 state: &self.state,
@@ -196,6 +213,7 @@ impl Model {
             .map(|node_id| LiveSequencer {
                 raft_id: RaftId::new(node_id, 0),
                 is_caught_up: self.is_caught_up(node_id),
+                is_lagging: false,
             })
             .collect();
         let lacks_report = |node_id| self.health.lacks_report(&self.context, node_id);

@@ -86,8 +86,11 @@ fn write_gateways_leave_a_lost_zone_and_return_to_it() {
     model.run_for(5);
     assert_eq!((count_in_zone(&model.state.map), model.state.map.list_write_gateways().len()), (0, 18));
     model.down_machines.clear();
-    model.run_for(5);
-    assert_eq!(count_in_zone(&model.state.map), 6);
+    let version = model.state.map.version;
+    model.run_for(9);
+    assert_eq!(count_in_zone(&model.state.map), 0, "the zone has not proven itself yet");
+    model.run_for(21);
+    assert_eq!((count_in_zone(&model.state.map), model.state.map.version), (6, version + 1));
 }
 
 #[test]

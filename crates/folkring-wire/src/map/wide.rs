@@ -55,7 +55,7 @@ pub struct WidePlan {
     pub stripe_count: Option<usize>,
     pub cache_partition_count: Option<usize>,
     pub write_gateways_follow_log: Option<bool>,
-    /// The mean number of wants of an open offer, if it is above 1.
+    /// The mean number of wants of an open offer. The default is 1.
     pub want_count: Option<usize>,
 }
 
@@ -144,7 +144,9 @@ impl ClusterMap {
         match self.nodes.get(&node_id).map(|spec| spec.role) {
             Some(Role::Proxy) => self.list_partitions(ServiceState::Open).next().is_none(),
             Some(Role::Gateway) => {
-                self.wide().write_gateways_follow_log || !self.layout().write_gateways.contains(&node_id)
+                let write_gateways = &self.layout().write_gateways;
+                self.wide().write_gateways_follow_log
+                    || !(write_gateways.is_empty() || write_gateways.contains(&node_id))
             }
             _ => true,
         }

@@ -1,4 +1,4 @@
-//! Known issues after the loss of the leader's failure domain. See `journal/lost-leader-domain.md`.
+//! The voters and the jobs after the loss of the leader's failure domain. See `journal/lost-leader-domain.md`.
 
 use folkring_gateway::ReadRequest;
 use folkring_sim::{BudgetRun, SECOND};
@@ -11,8 +11,7 @@ use crate::fixture::Fixture;
 
 /// The failure of two voters of five makes the successor of a replaced one necessary for a quorum.
 #[test]
-#[should_panic(expected = "the quorum waited for the new voter")]
-fn known_issue_sequencer_becomes_a_voter_while_it_lags_by_seconds() {
+fn learner_replaces_a_live_voter_only_when_it_no_longer_lags() {
     let mut config = BudgetRun::build_config(40);
     (config.settings.catch_up_bytes_per_s, config.settings.batch_interval_us) = (100_000, 5_000);
     let mut run = LoadRun::from_fixture(Fixture::new(config));
@@ -67,10 +66,22 @@ fn wait_until_zone_has_no_job(run: &mut LoadRun, zone: u8, job: &str) {
     assert_eq!(count_jobs(run, zone, job), 0);
 }
 
+/// Observes the map until the new leader has judged every machine.
+fn assert_zone_gets_no_job(run: &mut LoadRun, zone: u8, job: &str) {
+    for _ in 0..2 * run.fixture.cluster.config.settings.health_timeout_ms / 100 {
+        run.offer_load(1, 100);
+        assert_eq!(
+            count_jobs(run, zone, job),
+            0,
+            "the new leader gave zone {zone} a {job} at {} ms",
+            run.now_ms
+        );
+    }
+}
+
 /// Both proxies of one zone are slow, so the first leader has activated a spare in another zone.
 #[test]
-#[should_panic(expected = "the new leader activated a slow proxy")]
-fn known_issue_new_leader_activates_a_proxy_that_its_predecessor_found_slow() {
+fn new_leader_activates_no_proxy_that_its_predecessor_found_slow() {
     let mut run = start_run(0);
     let leader_zone = get_leader_zone(&run);
     let slow_zone = (leader_zone + 1) % 3;
@@ -83,24 +94,21 @@ fn known_issue_new_leader_activates_a_proxy_that_its_predecessor_found_slow() {
     }
     wait_until_zone_has_no_job(&mut run, slow_zone, "proxy");
     pause_zone(&mut run, leader_zone);
-    run.offer_load(PEAK_RATE, 500);
-    let proxy_count = count_jobs(&run, slow_zone, "proxy");
-    assert_eq!(proxy_count, 0, "the new leader activated a slow proxy");
+    run.offer_load(PEAK_RATE, 100);
+    assert_zone_gets_no_job(&mut run, slow_zone, "proxy");
 }
 
 #[test]
-#[should_panic(expected = "the new leader selected write gateways in the lost zone")]
-fn known_issue_new_leader_selects_write_gateways_in_a_lost_zone() {
+fn new_leader_selects_no_write_gateway_in_a_lost_zone() {
     let mut run = start_run(0);
     let lost_zone = (get_leader_zone(&run) + 1) % 3;
     pause_zone(&mut run, lost_zone);
     wait_until_zone_has_no_job(&mut run, lost_zone, "write gateway");
     let leader = run.fixture.cluster.find_leader().unwrap();
-    for (is_paused, duration_ms) in [(true, 150), (false, 350)] {
+    for (is_paused, duration_ms) in [(true, 150), (false, 10)] {
         run.fixture.cluster.set_paused(leader, is_paused);
         run.offer_load(PEAK_RATE, duration_ms);
     }
+    assert_zone_gets_no_job(&mut run, lost_zone, "write gateway");
     assert_ne!(run.fixture.cluster.find_leader(), Some(leader));
-    let gateway_count = count_jobs(&run, lost_zone, "write gateway");
-    assert_eq!(gateway_count, 0, "the new leader selected write gateways in the lost zone");
 }

@@ -12,6 +12,7 @@ use folkring_wire::{MachineId, ShardId};
 use serde_json::json;
 
 use super::init::HostOptions;
+use super::width::LayoutOptions;
 use crate::connection::run_with_client;
 use crate::globals::Globals;
 
@@ -36,6 +37,8 @@ pub enum Command {
     RemoveMachine { machine_id: u32 },
     /// Accept a forward jump of the clocks at once, which expires the offers inside it for good
     ConfirmTime,
+    /// Change the planned load, or the counts of stripes and cache partitions, without a stop
+    SetLayout(LayoutOptions),
     /// Move an inclusive range of slots to another shard
     MoveSlots {
         #[arg(value_parser = clap::value_parser!(u16).range(0..SLOT_COUNT as i64))]
@@ -52,6 +55,14 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
     let command = match command {
         Command::AddMachines { hosts, count } => return add_machines(&hosts, count, globals),
         Command::ConfirmTime => AdminCommand::ConfirmTime,
+        Command::SetLayout(options) => {
+            let change = options.build_change();
+            ensure!(
+                change != Default::default(),
+                "name a value to change, such as --requests-per-s or --stripes"
+            );
+            AdminCommand::SetLayout(change)
+        }
         Command::DrainMachine { machine_id } => {
             AdminCommand::DrainMachine { machine_id: MachineId(machine_id) }
         }

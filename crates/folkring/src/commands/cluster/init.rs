@@ -69,20 +69,16 @@ impl HostOptions {
 pub struct PlanOptions {
     /// The expected rate of trader writes and proposals together, without bursts
     #[arg(long, value_name = "N", default_value_t = Load::SCALE_ONE.requests_per_s)]
-    #[arg(value_parser = clap::value_parser!(u64).range(..=100_000_000))]
     requests_per_s: u64,
     /// The expected number of open offers
     #[arg(long = "offers", value_name = "N", default_value_t = Load::SCALE_ONE.open_offer_count)]
-    #[arg(value_parser = clap::value_parser!(u64).range(..=100_000_000_000))]
     open_offer_count: u64,
     /// The expected number of clients that follow the whole book
     #[arg(long = "feeds", value_name = "N", default_value_t = Load::SCALE_ONE.feed_count)]
-    #[arg(value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     feed_count: u64,
     /// The expected mean number of wants of an open offer
     #[arg(long = "wants", value_name = "N", default_value_t = 1)]
-    #[arg(value_parser = clap::value_parser!(u16).range(1..=folkring_book::limits::MAX_WANT_COUNT as i64))]
-    want_count: u16,
+    want_count: usize,
     /// The number of groups of three storage machines [default: derived from the load]
     #[arg(long = "storage-groups", value_name = "N")]
     storage_group_count: Option<u8>,
@@ -98,10 +94,7 @@ pub struct PlanOptions {
 
 impl PlanOptions {
     pub fn build_wide_plan(&self) -> WidePlan {
-        WidePlan {
-            want_count: (self.want_count > 1).then_some(self.want_count.into()),
-            ..self.width.build_plan()
-        }
+        WidePlan { want_count: (self.want_count != 1).then_some(self.want_count), ..self.width.build_plan() }
     }
 
     pub fn build_plan(&self) -> Plan {

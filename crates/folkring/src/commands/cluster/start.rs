@@ -4,7 +4,6 @@ use anyhow::{Result, ensure};
 use folkring_deployment::local::{
     DEFAULT_MACHINE_COUNT, DEFAULT_SHARD_COUNT, LocalCluster, LocalClusterOptions,
 };
-use folkring_topology::RoleCounts;
 use serde_json::json;
 
 use super::status::print_status;
@@ -36,16 +35,25 @@ pub fn start_cluster(arguments: Arguments, globals: &Globals) -> Result<()> {
     let directory = globals.require_cluster_directory()?;
     let wide_plan = arguments.width.build_plan();
     if let Ok(map) = directory.read_map() {
-        let width = RoleCounts::new(&map).width;
         let counts = [
-            ("machines", arguments.machine_count.map(|count| count as usize), map.machines.len()),
-            ("shards", arguments.shard_count.map(|count| count as usize), map.shards.len()),
-            ("stripes", wide_plan.stripe_count, width.stripe_count),
-            ("cache-partitions", wide_plan.cache_partition_count, width.partition_count),
+            ("machines", arguments.machine_count, map.machines.len()),
+            ("shards", arguments.shard_count, map.shards.len()),
         ];
+        let planned = map.wide().plan;
+        ensure!(
+            wide_plan.stripe_count.is_none_or(|count| planned.stripe_count == Some(count))
+                && wide_plan
+                    .cache_partition_count
+                    .is_none_or(|count| planned.cache_partition_count == Some(count))
+                && wide_plan
+                    .write_gateways_follow_log
+                    .is_none_or(|value| planned.write_gateways_follow_log == Some(value)),
+            "the cluster in {} has another layout; start it without these options, and change it with `folkring cluster set-layout`",
+            directory.path().display()
+        );
         for (name, requested, actual) in counts {
             ensure!(
-                requested.is_none_or(|requested| requested == actual),
+                requested.is_none_or(|requested| requested as usize == actual),
                 "the cluster in {} has {actual} {name}; omit --{name}, or use another --directory",
                 directory.path().display()
             );
