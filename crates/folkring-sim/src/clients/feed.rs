@@ -17,6 +17,7 @@ pub struct Subscriber {
     /// Subscriber 0 of the history is the committed log.
     subscriber_id: u32,
     gateway: NodeId,
+    is_pinned: bool,
     cursor: FeedCursor,
 }
 
@@ -45,8 +46,20 @@ impl Clients {
     pub fn add_subscriber(&mut self, cluster: &mut Cluster) {
         let subscriber_index = self.subscribers.len();
         let (gateway, cursor) = (select_gateway(cluster), FeedCursor::new(Some(0)));
-        self.subscribers.push(Subscriber { subscriber_id: subscriber_index as u32 + 1, gateway, cursor });
+        self.subscribers.push(Subscriber {
+            subscriber_id: subscriber_index as u32 + 1,
+            gateway,
+            is_pinned: false,
+            cursor,
+        });
         self.timers.schedule_event(cluster.now, Timer::CheckSubscriber(subscriber_index));
+    }
+
+    /// The existing subscribers stay at `gateway`.
+    pub fn pin_subscribers(&mut self, gateway: NodeId) {
+        for subscriber in &mut self.subscribers {
+            (subscriber.gateway, subscriber.is_pinned) = (gateway, true);
+        }
     }
 
     pub(crate) fn have_subscribers_reached(&self, revision: Revision) -> bool {
@@ -63,7 +76,9 @@ impl Clients {
         self.timers.schedule_event(cluster.now + CHECK_INTERVAL, Timer::CheckSubscriber(subscriber_index));
         let subscriber = &mut self.subscribers[subscriber_index];
         if subscriber.cursor.deadline_us() <= cluster.now || cluster.random.random_bool(0.1) {
-            subscriber.gateway = select_gateway(cluster);
+            if !subscriber.is_pinned {
+                subscriber.gateway = select_gateway(cluster);
+            }
             subscriber.cursor.handle_subscribe(cluster.now);
         }
         self.request_catch_up(cluster, subscriber_index);

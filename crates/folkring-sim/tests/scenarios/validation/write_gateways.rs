@@ -23,7 +23,10 @@ fn run_scenario_without_log(mut scenario: impl FnMut(&mut Fixture)) {
             config.topology.wide_plan.write_gateways_follow_log = Some(false);
         },
         |fixture| {
-            fixture.run_for(2 * SECOND);
+            let feed_gateway = fixture.cluster.map.list_feed_gateways()[0];
+            fixture.clients.pin_subscribers(feed_gateway);
+            // A write gateway at which the subscriber has read follows the log for 10 s.
+            fixture.run_for(11 * SECOND);
             fixture.gateways = fixture.cluster.map.list_write_gateways();
             scenario(fixture);
         },
@@ -114,6 +117,8 @@ fn feed_has_no_gap_while_gateways_begin_to_follow_the_log() {
         fixture.run_workload(100, MILLISECOND);
         let simulation = &mut **fixture;
         simulation.clients.add_subscriber(&mut simulation.cluster);
+        let gateway = fixture.gateways[0];
+        fixture.clients.pin_subscribers(gateway);
         let byte_count = count_streamed_bytes(fixture);
         fixture.run_workload(500, 5 * MILLISECOND);
         assert_ne!(byte_count.get(), 0);
