@@ -194,6 +194,9 @@ impl CandidateEncoder {
             true => (id.omit_implied_hashes(&write.operation), validated_at),
             false => (id, validated_at),
         });
+        if let Some((member_id, _)) = request.get_offer_count() {
+            self.candidates.append_member_key(xxhash_rust::xxh3::xxh3_64(&member_id.0.to_le_bytes()) as u32);
+        }
         self.body.clear();
         match &write.operation {
             Operation::Propose(proposal) => {

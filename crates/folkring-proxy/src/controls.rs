@@ -14,6 +14,7 @@ use folkring_wire::validation::Answer;
 
 use crate::Proxy;
 use crate::decision::Decision;
+use crate::put::will_create_offer;
 use crate::request::{Request, RequestState};
 
 /// The offers of one member if all candidates of a batch commit.
@@ -35,18 +36,15 @@ impl RequestState {
     }
 
     /// The member and its open offers, if the write creates an offer and a quota has required that count.
-    fn get_offer_count(&self) -> Option<(MemberId, u64)> {
+    #[inline]
+    pub(crate) fn get_offer_count(&self) -> Option<(MemberId, u64)> {
         let (Task::Write(write), &Answer::OpenOfferCount(count)) =
             (&self.task, &self.observations.last()?.answer)
         else {
             return None;
         };
         let creates_offer = match &write.request.operation {
-            Operation::Put(put) => match (&self.observations[1].answer, &self.observations[2].answer) {
-                (Answer::Key(key), _) => put.reopen.replaces_offer(key.state.status, key.is_reopenable),
-                (_, Answer::Offer { state, .. }) => put.reopen.replaces_offer(state.status, false),
-                _ => true,
-            },
+            Operation::Put(put) => will_create_offer(put, self),
             _ => true,
         };
         write.request.operation.member_id().filter(|_| creates_offer).map(|member_id| (member_id, count))

@@ -83,6 +83,10 @@ fn select_step<'a>(put: &Put, request: &'a RequestState) -> Result<Step<'a>, Rej
     })
 }
 
+pub(crate) fn will_create_offer(put: &Put, request: &RequestState) -> bool {
+    matches!(select_step(put, request), Ok(Step::Create(_)))
+}
+
 impl FoundOffer<'_> {
     /// Whether the put has another client reference, and whether it has other wants.
     fn compare_terms(&self, put: &Put) -> [bool; 2] {

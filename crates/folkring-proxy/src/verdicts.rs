@@ -59,7 +59,7 @@ impl Proxy {
         for request in batch.rivals.requests {
             self.revalidate_request(context, request, commit_revision);
         }
-        let revocation_version = batch.map.get_revocation_version();
+        let revocation_version = batch.map.get_admission_version();
         for mut request in batch.readers {
             if matches!(request.task, Task::ReadRevision | Task::ReadRevocationVersion) {
                 let commit_revision = if request.task == Task::ReadRevision {
