@@ -18,6 +18,9 @@ pub fn list_standby_peers(map: &ClusterMap, node_id: NodeId, spec: &NodeSpec) ->
     {
         peers.extend(map.list_nodes(Role::Sequencer).filter(|&sequencer| sequencer != node_id));
     }
+    if spec.role == Role::Proxy || map.is_stripe_consumer(node_id) {
+        peers.extend(map.wide().stripes.values().flat_map(|stripe| stripe.servers));
+    }
     if spec.role == Role::Proxy {
         let replicas = map.shards.iter().flat_map(|shard| shard.replicas);
         peers.extend(replicas.map(|replica| map.get_validation_hop(node_id, replica)));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use folkring_book::UnixMillis;
 use folkring_cache::CacheServer;
 use folkring_gateway::Gateway;
+use folkring_log_server::LogServer;
 use folkring_machine_log::MachineLog;
 use folkring_proxy::Proxy;
 use folkring_role::delay::{estimate_host_delay, estimate_own_delay};
@@ -53,7 +54,7 @@ fn open_role(context: &mut Context, config: &NodeConfig) -> Result<Box<dyn RoleM
         Role::Proxy => Box::new(Proxy::new(context)),
         Role::MachineLog => Box::new(MachineLog::open(context, config)?),
         Role::Relay(_) => Box::new(Relay::new(context)),
-        Role::LogServer(_) => Box::new(Relay::new(context)),
+        Role::LogServer(stripe_id) => Box::new(LogServer::open(context, config, stripe_id)?),
         Role::Sequencer => Box::new(Sequencer::open(context, config)?),
         Role::Cache(_) => Box::new(CacheServer::new(context)),
         Role::Shard(shard_id) => {

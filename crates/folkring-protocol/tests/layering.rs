@@ -1,10 +1,11 @@
 //! Roles know each other only through the messages of `folkring-wire`.
 
 /// Each role's crate, followed by the crates that are parts of that role.
-const ROLES: [&[&str]; 5] = [
+const ROLES: [&[&str]; 6] = [
     &["gateway"],
     &["proxy"],
     &["machine-log"],
+    &["log-server"],
     &["sequencer", "consensus", "certifier", "controller", "recovery"],
     &["shard", "shard-state", "history"],
 ];

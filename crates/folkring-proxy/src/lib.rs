@@ -347,15 +347,24 @@ impl RoleMachine for Proxy {
                 let is_complete = self.partitions.handle_reply(context, from, reply);
                 self.finish_partition_lookups(context, is_complete);
             }
-            Message::Verdicts(reply) => self.handle_verdicts(context, from, reply),
+            Message::Verdicts(reply) => {
+                let leader = self.submitter.record_reply(context, from, &reply);
+                self.handle_verdicts(context, leader, reply)
+            }
             Message::Durability(durability)
                 if LogGeneration::from_map_version(durability.map_version) == self.generation =>
             {
                 self.responder.update_durability(context, durability);
                 self.resume_deferred_requests(context);
             }
-            Message::CertifyRefused(name) => self.submitter.handle_refusal(name),
-            Message::TermStarted { term, revision, .. } => {
+            Message::CertifyRefused(name) => self.submitter.handle_refusal(context, from, name),
+            Message::Stripe(message) => self.submitter.bodies.handle_message(context, from, message),
+            // Through a carrier, it precedes the refusal of a body whose `base_index` is too old.
+            Message::TermStarted { index, .. } if context.map().get_stripe_of(from).is_some() => {
+                self.submitter.bodies.record_commit_index(context, index)
+            }
+            Message::TermStarted { term, revision, index } => {
+                self.submitter.bodies.record_commit_index(context, index);
                 self.handle_term_start(context, from, term, revision);
                 self.follower.handle_message(context, from, Message::Leader { term, leader: from });
             }

@@ -1,5 +1,7 @@
 //! Sends candidate batches to the leader and tracks them until their verdicts arrive.
 
+mod bodies;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -8,9 +10,12 @@ use folkring_flow::CreditDivider;
 use folkring_role::Context;
 use folkring_stream::LeaderTracker;
 use folkring_wire::batch::Position;
+use folkring_wire::certification::VerdictBatch;
+use folkring_wire::order::BodyHeader;
 use folkring_wire::validation::BatchName;
-use folkring_wire::{ClusterMap, Instant, Message, NodeId};
+use folkring_wire::{ClusterMap, Instant, NodeId};
 
+use self::bodies::{BodySender, build_certify};
 use crate::allocate_batch_name;
 use crate::candidate::CandidateEncoder;
 use crate::request::Request;
@@ -47,6 +52,7 @@ pub(crate) struct Submitter {
     open_batch: Option<Batch>,
     sent_batches: BTreeMap<BatchName, Batch>,
     last_sequence: u64,
+    pub(crate) bodies: BodySender,
     /// The label of the next batch.
     pub(crate) tick: folkring_wire::Tick,
     /// The demands of the gateways, which each batch passes on.
@@ -149,18 +155,17 @@ impl Submitter {
         let candidates = self.encoder.candidates.take_bytes();
         let positions = std::mem::take(&mut self.positions);
         if let Some(leader) = self.leader.leader() {
-            context.send_message(
-                leader,
-                Message::Certify {
-                    name,
-                    term: self.leader.term(),
-                    tick: self.tick,
-                    map_version: batch.map.version,
-                    positions,
-                    demand: self.divider.take_demand(context.now),
-                    candidates: candidates.clone(),
-                },
-            );
+            let header = BodyHeader {
+                batch_name: name,
+                term: self.leader.term(),
+                tick: self.tick,
+                map_version: batch.map.version,
+                positions,
+                demand: self.divider.take_demand(context.now),
+            };
+            if !self.bodies.try_send_body(context, leader, &header, &candidates) {
+                context.send_message(leader, build_certify(header, candidates.clone()));
+            }
         }
         self.awaited_since.get_or_insert(context.now);
         self.sent_batches.insert(name, Batch { time: context.now, candidates, ..batch });
@@ -169,8 +174,8 @@ impl Submitter {
     pub(crate) fn observe_leader(&mut self, context: &mut Context, from: NodeId, term: u64, leader: NodeId) {
         let was_sent = self.leader.leader().is_some();
         if self.leader.observe_leader(term, leader) {
-            for batch in std::mem::take(&mut self.sent_batches).into_values() {
-                self.abandon_batch(context, batch, was_sent);
+            for (name, batch) in std::mem::take(&mut self.sent_batches) {
+                self.abandon_batch(context, name, batch, was_sent);
             }
         }
         if self.leader.leader() == Some(from) {
@@ -185,15 +190,26 @@ impl Submitter {
         self.abandoned.extend(self.open_batch.take());
     }
 
+    /// `from` is the leader or a carrier. Returns the leader, which is the current one if a batch still awaits `reply`.
+    pub(crate) fn record_reply(&mut self, context: &Context, from: NodeId, reply: &VerdictBatch) -> NodeId {
+        self.bodies.handle_verdicts(context, from, reply);
+        if self.sent_batches.contains_key(&reply.name) {
+            self.bodies.record_commit_index(context, reply.commit_index);
+        }
+        self.leader.leader().unwrap_or(from)
+    }
+
     pub(crate) fn take_batch(&mut self, name: BatchName) -> Option<Batch> {
         self.sent_batches.remove(&name)
     }
 
-    pub(crate) fn handle_refusal(&mut self, name: BatchName) {
+    pub(crate) fn handle_refusal(&mut self, context: &Context, from: NodeId, name: BatchName) {
+        self.bodies.handle_refusal(context, from, name);
         self.abandoned.extend(self.sent_batches.remove(&name));
     }
 
-    fn abandon_batch(&mut self, context: &mut Context, mut batch: Batch, was_sent: bool) {
+    fn abandon_batch(&mut self, context: &mut Context, name: BatchName, mut batch: Batch, was_sent: bool) {
+        self.bodies.abandon_body(name);
         context.count_event("proxy_abandoned_batches");
         batch.writers.iter_mut().for_each(|request| request.may_have_committed |= was_sent);
         self.abandoned.push(batch);
@@ -203,9 +219,10 @@ impl Submitter {
         while let Some(oldest) = self.sent_batches.first_entry()
             && context.is_due(oldest.get().time + context.settings.certify_timeout())
         {
-            let batch = oldest.remove();
-            self.abandon_batch(context, batch, self.leader.leader().is_some());
+            let (name, batch) = oldest.remove_entry();
+            self.abandon_batch(context, name, batch, self.leader.leader().is_some());
         }
+        self.bodies.poll(context, !self.sent_batches.is_empty());
         let search_at = self.last_heard.map_or(context.now, |last_heard| {
             // This also applies under load, because a batch can be abandoned before its `stream_timeout`.
             let silence_deadline = last_heard + context.settings.health_timeout() / 2;

@@ -14,6 +14,11 @@ impl Cluster {
         Some(self.hosts.get(&node_id)?.process.as_ref()?.node.get_status().role)
     }
 
+    /// Returns `None` unless the node is running with that role.
+    pub fn get_role<T: folkring_role::RoleMachine>(&mut self, node_id: NodeId) -> Option<&mut T> {
+        Some(self.hosts.get_mut(&node_id)?.process.as_mut()?.node.as_role()?.0)
+    }
+
     pub fn get_first_map(&self) -> Arc<ClusterMap> {
         self.map_history[0].clone()
     }
