@@ -6,25 +6,12 @@ mod market;
 
 use std::time::Instant;
 
-use folkring_book::{Leg, OfferChange, OfferStatus, Revision};
+use folkring_book::Revision;
 use folkring_client::replica::BookReplica;
 use folkring_solver::{MIN_ROUND_DURATION, RoundResult, Solver};
 use market::generate_offer;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-
-fn clear_loop(solver: &mut Solver, legs: &[Leg]) {
-    let version = solver.book().revision().next();
-    let changes = legs.iter().map(|&Leg { offer_id, quantity, .. }| {
-        let offer = solver.book().get_offer(offer_id).expect("a found loop has open offers");
-        let filled_quantity = offer.filled_quantity + quantity;
-        let status = if filled_quantity == offer.quantity { OfferStatus::Filled } else { OfferStatus::Open };
-        OfferChange::Progress { offer_id, version, filled_quantity, status }
-    });
-    solver.apply_frame(&Vec::from_iter(changes), version);
-    legs.iter().for_each(|leg| solver.release_offer(leg.offer_id));
-    solver.prioritize_offer(legs[legs.len() - 1].offer_id);
-}
 
 /// Ends the round as `run_solver` does on a quiet book.
 fn run_round(solver: &mut Solver) -> RoundResult {
@@ -45,7 +32,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
     println!("built the graph in {:.2?}", started_at.elapsed());
     while let RoundResult::Loops(loops) = run_round(&mut solver) {
         loop_count += loops.len();
-        loops.iter().for_each(|legs| clear_loop(&mut solver, legs));
+        loops.iter().for_each(|legs| solver.clear_loop(legs));
     }
     let (elapsed, truncated_count) = (started_at.elapsed(), solver.truncated_search_count());
     println!("idle after {elapsed:.2?}: {loop_count} loops, {truncated_count} truncated searches");

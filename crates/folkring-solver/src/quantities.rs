@@ -177,6 +177,16 @@ fn find_fair_solution(legs: &[LegLimits], greatest: &[u64], log_share: f64) -> O
         let lot_count = (proportions[index] * scale / lot_size as f64).round() as u64;
         quantities[index] = legs[index].round_up(lot_count.saturating_mul(lot_size).min(greatest[index]))?;
     }
+    raise_to_solution(legs, quantities)
+}
+
+/// The smallest valid quantities.
+pub(crate) fn find_least_solution(legs: &[LegLimits]) -> Option<Quantities> {
+    raise_to_solution(legs, legs.iter().map(|leg| leg.round_up(1)).collect::<Option<_>>()?)
+}
+
+/// Finds the least solution at or above `quantities`, which are valid fills.
+fn raise_to_solution(legs: &[LegLimits], mut quantities: Quantities) -> Option<Quantities> {
     for _ in 0..MAX_ROUND_COUNT {
         let mut is_valid = true;
         for index in (0..legs.len()).rev() {

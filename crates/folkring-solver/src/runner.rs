@@ -16,7 +16,7 @@ use tokio::sync::{oneshot, watch};
 use crate::live_solver::{LiveSolver, MAX_ROUND_DURATION, REJECTION_BACKOFF, create_thread_pool};
 use crate::{LoopOutcome, MIN_ROUND_DURATION, RoundResult};
 
-const MAX_PENDING_PROPOSAL_COUNT: usize = 1024;
+pub(crate) const MAX_PENDING_PROPOSAL_COUNT: usize = 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StopCondition {
@@ -63,6 +63,30 @@ impl Default for SolverReport {
             is_complete: false,
             truncated_search_count: 1,
         }
+    }
+}
+
+impl SolverReport {
+    /// Counts the result of a proposal that `unknown_count` includes so far.
+    pub(crate) fn record_result(&mut self, result: &v1::WriteResult) {
+        match result.outcome() {
+            Outcome::Committed => self.cleared_count += 1,
+            Outcome::Unknown => {}
+            _ => *self.reason_counts.entry(result.reason().as_str_name()).or_default() += 1,
+        }
+        self.unknown_count -= u64::from(result.outcome() != Outcome::Unknown);
+        self.proposal_count += 1;
+        self.win_rate = self.cleared_count as f64 / self.proposal_count as f64;
+    }
+}
+
+/// Fails if no proposal with this token can clear.
+pub(crate) fn check_access(result: &v1::WriteResult) -> Result<()> {
+    match result.reason() {
+        reason @ (Reason::Unauthenticated | Reason::PermissionDenied) => {
+            Err(Error::new(reason, &result.message))
+        }
+        _ => Ok(()),
     }
 }
 
@@ -204,30 +228,20 @@ impl Runner {
         (legs, result): (Vec<Leg>, v1::WriteResult),
         stop: StopCondition,
     ) -> Result<()> {
-        let is_denied = matches!(result.reason(), Reason::Unauthenticated | Reason::PermissionDenied);
+        check_access(&result)?;
         let unconfirmed_leg_index = result.leg_index.filter(|_| result.reason() == Reason::ExpiryUnconfirmed);
         let has_timed_out = matches!(result.outcome(), Outcome::Refused | Outcome::Unknown)
             && unconfirmed_leg_index.is_none();
-        if is_denied || (has_timed_out && stop == StopCondition::Idle) {
+        if has_timed_out && stop == StopCondition::Idle {
             return Err(Error::new(result.reason(), result.message));
         }
-        let is_known = result.outcome() != Outcome::Unknown;
-        self.report.unknown_count -= u64::from(is_known);
-        let outcome = if result.outcome() == Outcome::Committed {
-            self.report.cleared_count += 1;
-            LoopOutcome::Cleared(Revision(result.revision))
-        } else {
-            if is_known {
-                *self.report.reason_counts.entry(result.reason().as_str_name()).or_default() += 1;
-            }
-            match unconfirmed_leg_index {
-                Some(leg_index) => LoopOutcome::ExpiryUnconfirmed { leg_index },
-                None => LoopOutcome::NotCleared { leg_index: result.leg_index },
-            }
+        self.report.record_result(&result);
+        let outcome = match (result.outcome(), unconfirmed_leg_index) {
+            (Outcome::Committed, _) => LoopOutcome::Cleared(Revision(result.revision)),
+            (_, Some(leg_index)) => LoopOutcome::ExpiryUnconfirmed { leg_index },
+            (_, None) => LoopOutcome::NotCleared { leg_index: result.leg_index },
         };
         self.live.record_outcome(legs.iter().map(|leg| leg.offer_id).collect(), outcome);
-        self.report.proposal_count += 1;
-        self.report.win_rate = self.report.cleared_count as f64 / self.report.proposal_count as f64;
         Ok(())
     }
 }
@@ -237,7 +251,7 @@ async fn wait_for_backoff() {
     let _ = tokio::spawn(async { tokio::time::sleep(REJECTION_BACKOFF).await }).await;
 }
 
-async fn propose_loop(client: Client, legs: Vec<Leg>) -> (Vec<Leg>, v1::WriteResult) {
+pub(crate) async fn propose_loop(client: Client, legs: Vec<Leg>) -> (Vec<Leg>, v1::WriteResult) {
     let proposal = v1::Proposal {
         proposal_id: generate_request_id(),
         legs: legs.iter().map(Into::into).collect(),

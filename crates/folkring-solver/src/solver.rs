@@ -167,6 +167,14 @@ impl Solver {
         self.seeds.sweep.repeat_pass();
     }
 
+    /// Applies the fills of a valid loop as the next revision, for a solver without a cluster.
+    pub fn clear_loop(&mut self, legs: &[Leg]) {
+        let version = self.book.revision().next();
+        self.apply_frame(&list_fills(&self.book, legs, version), version);
+        legs.iter().for_each(|leg| self.release_offer(leg.offer_id));
+        legs.last().inspect(|seed| self.prioritize_offer(seed.offer_id));
+    }
+
     /// Searches from this offer soon, as from a new one.
     pub fn prioritize_offer(&mut self, offer_id: OfferId) {
         if let Some(index) = self.book.find_index(offer_id) {
@@ -187,4 +195,14 @@ impl Solver {
         let round = Round::new(&self.book, &self.graph, &self.reservations, &mut self.seeds, should_stop);
         RoundResult::Loops(round.find_loops())
     }
+}
+
+/// The changes with which a valid loop clears at `version`.
+pub(crate) fn list_fills(book: &BookReplica, legs: &[Leg], version: Revision) -> Vec<OfferChange> {
+    Vec::from_iter(legs.iter().map(|&Leg { offer_id, quantity, .. }| {
+        let offer = book.get_offer(offer_id).expect("a valid loop has open offers");
+        let filled_quantity = offer.filled_quantity + quantity;
+        let status = if filled_quantity == offer.quantity { OfferStatus::Filled } else { OfferStatus::Open };
+        OfferChange::Progress { offer_id, version, filled_quantity, status }
+    }))
 }

@@ -30,26 +30,31 @@ pub(crate) fn estimate_values<'a, I: Iterator<Item = Quote<'a>>>(
     good_count: usize,
     list_quotes: impl Fn() -> I,
 ) -> Vec<f64> {
-    let samples = sample_first_prices(good_count, list_quotes());
-    let mut values = propagate_values(&samples);
-    refine_values(&samples, &mut values);
+    let mut values = compute_clearing_values(good_count, list_quotes(), SAMPLE_SIZE);
     refine_values(&sample_best_prices(&values, list_quotes()), &mut values);
     values
 }
 
-fn sample_first_prices<'a>(good_count: usize, quotes: impl Iterator<Item = Quote<'a>>) -> Vec<PriceSample> {
+/// Balances the first `sample_size` bids and asks of each good.
+pub(crate) fn compute_clearing_values<'a>(
+    good_count: usize,
+    quotes: impl Iterator<Item = Quote<'a>>,
+    sample_size: usize,
+) -> Vec<f64> {
     let mut samples = vec![PriceSample::default(); good_count];
     for Quote { give_good, receive_good, want } in quotes {
         let bids = &mut samples[receive_good as usize].bids;
-        if bids.len() < SAMPLE_SIZE {
+        if bids.len() < sample_size {
             bids.push((give_good, compute_log_rate(want)));
         }
         let asks = &mut samples[give_good as usize].asks;
-        if asks.len() < SAMPLE_SIZE {
+        if asks.len() < sample_size {
             asks.push((receive_good, -compute_log_rate(want)));
         }
     }
-    samples
+    let mut values = propagate_values(&samples);
+    refine_values(&samples, &mut values);
+    values
 }
 
 /// Samples each good's highest bids and lowest asks under `values`.
@@ -95,28 +100,19 @@ impl BestPrices {
 /// Moves each value to the price at which as many bids lie above as asks below. That minimizes the sum of
 /// the positive margins, and only offers with a positive margin start a sweep's search.
 fn refine_values(samples: &[PriceSample], values: &mut [f64]) {
-    let (mut bids, mut asks) = (Vec::new(), Vec::new());
+    let mut prices = Vec::new();
     for _ in 0..ROUND_COUNT {
-        for (good, sample) in samples.iter().enumerate() {
-            for (prices, side) in [(&mut bids, &sample.bids), (&mut asks, &sample.asks)] {
-                prices.clear();
-                prices.extend(side.iter().map(|&(other, difference)| values[other as usize] + difference));
-                prices.sort_unstable_by(f64::total_cmp);
+        for (good, PriceSample { bids, asks }) in samples.iter().enumerate() {
+            prices.clear();
+            prices.extend(
+                bids.iter().chain(asks).map(|&(other, difference)| values[other as usize] + difference),
+            );
+            // At that price, the number of all prices below it equals the number of bids.
+            if !asks.is_empty() {
+                prices.select_nth_unstable_by(bids.len(), f64::total_cmp);
             }
-            bids.reverse();
-            let matched_count = bids.iter().zip(&asks).take_while(|(bid, ask)| bid > ask).count();
-            let lower = bids
-                .get(matched_count)
-                .into_iter()
-                .chain(asks[..matched_count].last())
-                .copied()
-                .reduce(f64::max);
-            let upper = asks
-                .get(matched_count)
-                .into_iter()
-                .chain(bids[..matched_count].last())
-                .copied()
-                .reduce(f64::min);
+            let lower = prices[..bids.len()].iter().copied().reduce(f64::max);
+            let upper = prices.get(bids.len()).copied();
             values[good] = match (lower, upper) {
                 (Some(lower), Some(upper)) => f64::midpoint(lower, upper),
                 _ => lower.or(upper).unwrap_or(0.0),

@@ -25,6 +25,7 @@ mod preload;
 mod restore;
 mod revoked_feed;
 mod role_driver;
+mod solve;
 mod stored_cluster;
 mod support;
 mod surviving_disks;

@@ -1,0 +1,45 @@
+//! `solve --maximize` on a running cluster.
+
+use folkring_deployment::local::LocalCluster;
+use serde_json::json;
+
+use crate::api::Api;
+use crate::support::{assert_command_fails, run_command, start_cluster};
+
+/// Posts an offer of member `good` that gives `quantity` of `good`. A want is a good and its `limit_give` per 1,000.
+pub fn post_offer(cluster: &LocalCluster, good: u32, quantity: u64, wants: &[(u32, u64)]) {
+    let wants = wants
+        .iter()
+        .map(|(good, limit_give)| json!({ "good": good, "limit_give": limit_give, "limit_receive": 1000 }));
+    let terms =
+        json!({ "member_id": good, "give_good": good, "quantity": quantity, "wants": Vec::from_iter(wants) });
+    Api::for_gateway(cluster, 0).post_offer(terms);
+}
+
+#[test]
+fn maximize_prefers_the_long_loop_and_reports_its_bound() {
+    let cluster = start_cluster();
+    // Offers 1 to 3 form the shortest loop, which excludes the loop of all five.
+    for (good, wants) in [(1, &[2][..]), (2, &[3]), (3, &[1, 4]), (4, &[5]), (5, &[1])] {
+        post_offer(&cluster, good, 1, &Vec::from_iter(wants.iter().map(|&good| (good, 1000))));
+    }
+    let fields = ["planned_result", "result", "upper_bound", "cleared_count", "is_complete"];
+    let plan = run_command(cluster.directory(), "solve --maximize trades --dry-run").unwrap();
+    assert_eq!(json!(fields.map(|field| &plan[field])), json!([5.0, 0.0, 5.0, 0, false]));
+    let report = run_command(cluster.directory(), "solve --maximize trades --duration-s 600").unwrap();
+    assert_eq!(json!(fields.map(|field| &report[field])), json!([5.0, 5.0, 5.0, 1, true]));
+
+    // The example of the manual.
+    for (good, quantity, want) in [(11, 1210, (13, 1331)), (12, 5000, (11, 1000)), (13, 5000, (12, 1000))] {
+        post_offer(&cluster, good, quantity, &[want]);
+    }
+    let report = run_command(cluster.directory(), "solve --maximize surplus").unwrap();
+    let excess_quantities = [("11", 110.0), ("12", 100.0), ("13", 1000.0 - 1210.0 / 1.331)];
+    let expected: f64 = excess_quantities
+        .iter()
+        .map(|(good, quantity)| report["values"][good].as_f64().unwrap() * quantity)
+        .sum();
+    let [result, upper_bound] = ["result", "upper_bound"].map(|field| report[field].as_f64().unwrap());
+    assert!((result / expected - 1.0).abs() < 1e-6 && result <= upper_bound, "{report}");
+    assert_command_fails(cluster.directory(), "solve --dry-run", "--maximize");
+}
