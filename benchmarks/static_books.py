@@ -1,4 +1,4 @@
-"""Writes a synthetic book for `folkring solve --maximize`: static_books.py KIND OFFER_COUNT SEED > FILE.csv."""
+"""Writes a synthetic book for `solve --maximize`: static_books.py KIND OFFER_COUNT SEED > FILE.csv."""
 
 import itertools
 import math
