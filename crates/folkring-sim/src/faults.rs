@@ -68,6 +68,8 @@ pub enum FaultKind {
     ArchiveOutage,
     /// The sequencers restart while all wall clocks are wrong by the same offset for a short time.
     ClockStart,
+    /// An operator changes the counts of stripes and cache partitions.
+    LayoutChange,
 }
 
 #[derive(Debug)]
@@ -212,6 +214,7 @@ impl FaultInjector {
                 trace!(cluster, "fault: {command:?}");
                 clients.submit_read(cluster, ReadRequest::Admin(command), None);
             }
+            FaultKind::LayoutChange => simulation.request_random_width(),
             // Undetected corruption could be on the only replica that has a transaction.
             FaultKind::LostLog if self.damaged_machine.is_some_and(|(_, time)| time == Microseconds::MAX) => {
             }
@@ -346,7 +349,7 @@ fn generate_slot_move(cluster: &mut Cluster) -> AdminCommand {
 }
 
 fn has_disk(role: Role) -> bool {
-    matches!(role, Role::Sequencer | Role::Shard(_) | Role::MachineLog)
+    matches!(role, Role::Sequencer | Role::Shard(_) | Role::MachineLog | Role::LogServer(_))
 }
 
 /// Favors the leader, the other sequencers and the busiest proxy.
@@ -373,7 +376,7 @@ fn select_machine(cluster: &mut Cluster) -> MachineId {
     cluster.hosts[&node_id].machine_id
 }
 
-/// Selects one node, one machine, all nodes of one role or shard, or the whole cluster.
+/// Selects one node, one machine, all nodes of one role, shard, stripe or partition, or the whole cluster.
 fn select_nodes(cluster: &mut Cluster) -> Vec<NodeId> {
     let node_id = select_node(cluster);
     let scope = cluster.random.random_range(0..20);

@@ -19,6 +19,7 @@ mod runner;
 mod simulation;
 mod time_source;
 mod verification;
+mod width;
 mod workload;
 
 pub use budget::{BudgetRun, MachineLoad, TrafficReport};
@@ -31,6 +32,7 @@ pub use failover::{FailoverOptions, FailoverReport, FailoverStage, FailureSignal
 pub use faults::FaultKind;
 pub use runner::{RunOptions, SeedFailure, Summary, run_seed, run_seeds};
 pub use simulation::Simulation;
+pub use width::LayoutKind;
 pub use workload::Workload;
 
 /// Virtual time, and virtual durations.

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, num::NonZero, process::ExitCode, time::Instant}
 
 use clap::{Parser, Subcommand};
 use folkring_sim::{
-    BudgetRun, FailoverOptions, FailureSignal, FaultKind, MILLISECOND, RunOptions, SECOND, SeedFailure,
-    Simulation, SimulationConfig, Summary, measure_failover, run_seed, run_seeds,
+    BudgetRun, FailoverOptions, FailureSignal, FaultKind, LayoutKind, MILLISECOND, RunOptions, SECOND,
+    SeedFailure, Simulation, SimulationConfig, Summary, measure_failover, run_seed, run_seeds,
 };
 
 /// Runs the cluster in a deterministic simulation with random faults.
@@ -19,9 +19,12 @@ struct Arguments {
     /// Fault kinds to skip, separated by commas.
     #[arg(long, global = true, value_delimiter = ',')]
     exclude: Vec<FaultKind>,
-    /// Uses the production topology of this size. By default a seed selects 3 to 54 machines, and other commands have 100.
+    /// Uses the production topology of this size. By default a seed selects 3 to 59 machines, and other commands have 100.
     #[arg(long, global = true, value_parser = clap::value_parser!(u16).range(3..=2_000))]
     machines: Option<u16>,
+    /// The layouts from which a seed selects.
+    #[arg(long, global = true, value_enum, default_value_t)]
+    layout: LayoutKind,
 }
 
 #[derive(Subcommand)]
@@ -101,12 +104,13 @@ fn print_failures(summary: &Summary) {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, include: included_faults, exclude: excluded_faults, machines } =
+    let Arguments { command, include: included_faults, exclude: excluded_faults, machines, layout } =
         Arguments::parse();
     let options = RunOptions {
         is_traced: false,
         included_faults,
         excluded_faults,
+        layout,
         machine_count: machines.map(usize::from),
     };
     let machine_count = options.machine_count.unwrap_or(100);

@@ -11,8 +11,8 @@ use folkring_wire::query::ScanTable;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
 use crate::{
-    FaultKind, MILLISECOND, Random, SECOND, Simulation, SimulationConfig, cluster::add_counters,
-    faults::FaultInjector,
+    FaultKind, LayoutKind, MILLISECOND, Random, SECOND, Simulation, SimulationConfig, cluster::add_counters,
+    faults::FaultInjector, width::select_layout,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -24,6 +24,7 @@ pub struct RunOptions {
     pub excluded_faults: Vec<FaultKind>,
     /// Replaces the random cluster with the production topology of this size.
     pub machine_count: Option<usize>,
+    pub layout: LayoutKind,
 }
 
 #[derive(Debug)]
@@ -52,6 +53,7 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> BTreeMap<&'static str, u64> 
     if let Some(machine_count) = options.machine_count {
         (config.machine_count, config.topology) = (machine_count, Default::default());
     }
+    let changes_layout = select_layout(&mut config, options.layout);
     // A few kinds at a high rate reach deeper states than all kinds at once.
     let kind_count = random.random_range(1..=6);
     let candidates = if options.included_faults.is_empty() {
@@ -72,9 +74,19 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> BTreeMap<&'static str, u64> 
     if random.random_bool(0.9) {
         simulation.wait_until_healthy();
     }
+    if changes_layout {
+        simulation.request_random_width();
+    }
     run_with_faults(&mut simulation, random, &fault_kinds, options);
     if random.random_bool(0.3) {
         require_progress_without_one_machine(&mut simulation);
+    }
+    if !simulation.has_planned_width() {
+        simulation.recover_cluster();
+        simulation.wait_until("the layout has the planned width", |simulation| {
+            simulation.run_workload(1, 100 * MILLISECOND);
+            simulation.has_planned_width()
+        });
     }
     simulation.recover_and_verify();
     let cluster = &simulation.cluster;
@@ -111,6 +123,7 @@ fn run_with_faults(
         if random.random_bool(fault_probability)
             && let Some(kind) =
                 fault_kinds.choose(random).filter(|kind| !options.excluded_faults.contains(kind))
+            && (*kind, options.layout) != (FaultKind::LayoutChange, LayoutKind::Inline)
         {
             injector.inject_fault(simulation, *kind);
             simulation.cluster.count_event("simulated_faults");

@@ -1,6 +1,6 @@
 //! Random runs with fixed seeds.
 
-use folkring_sim::{FaultKind, RunOptions, run_seed, run_seeds};
+use folkring_sim::{FaultKind, LayoutKind, RunOptions, run_seed, run_seeds};
 
 const RECOVERY_BRANCHES: &[&str] = &[
     "controller_map_changes",
@@ -27,9 +27,13 @@ const RECOVERY_BRANCHES: &[&str] = &[
     "stream_slow_source_switches",
 ];
 
+fn create_options() -> RunOptions {
+    RunOptions { layout: LayoutKind::Inline, ..RunOptions::default() }
+}
+
 #[test]
 fn fixed_seeds_pass_and_reach_the_recovery_branches() {
-    let summary = run_seeds(0..100, 2, &RunOptions::default());
+    let summary = run_seeds(0..100, 2, &create_options());
     if let Some(failure) = summary.failures.first() {
         panic!("{}\nreplay with: {}", failure.message, failure.format_replay_command());
     }
@@ -41,11 +45,7 @@ fn fixed_seeds_pass_and_reach_the_recovery_branches() {
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..3 {
-        assert_eq!(
-            run_seed(seed, &RunOptions::default()),
-            run_seed(seed, &RunOptions::default()),
-            "seed {seed}"
-        );
+        assert_eq!(run_seed(seed, &create_options()), run_seed(seed, &create_options()), "seed {seed}");
     }
 }
 
@@ -53,7 +53,7 @@ fn a_seed_replays_exactly() {
 #[test]
 fn reference_log_keeps_the_last_transactions_of_a_recovered_log() {
     let included_faults = vec![FaultKind::LostLog, FaultKind::SlotMove, FaultKind::Crash];
-    let options = RunOptions { included_faults, ..RunOptions::default() };
+    let options = RunOptions { included_faults, ..create_options() };
     for seed in [91_000_084, 91_000_141] {
         assert!(run_seed(seed, &options)["sequencer_log_generations_started"] > 0);
     }

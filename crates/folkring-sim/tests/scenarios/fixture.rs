@@ -1,5 +1,6 @@
 //! A running cluster with offers on each shard and a loop over them that is not yet submitted.
 
+use std::cell::Cell;
 use std::ops::{Deref, DerefMut};
 
 use folkring_book::{Commit, Effect, Offer, Operation, RejectionReason, Revision, WriteRequest, WriteResult};
@@ -15,6 +16,14 @@ pub struct Fixture {
     pub offers: Vec<Offer>,
     pub proposal: WriteRequest,
     pub gateways: Vec<NodeId>,
+}
+
+thread_local! {
+    /// The counts of stripes and cache partitions for every fixture of this thread, such as `FOLKRING_WIDTH=2,2`.
+    static FORCED_COUNTS: Cell<Option<[usize; 2]>> = Cell::new(std::env::var("FOLKRING_WIDTH").ok().map(|text| {
+        let (stripes, partitions) = text.split_once(',').expect("FOLKRING_WIDTH is STRIPES,PARTITIONS");
+        [stripes, partitions].map(|count| count.parse().expect("FOLKRING_WIDTH has two counts"))
+    }));
 }
 
 /// Runs `scenario` on three machines with three shards, for several seeds.
@@ -73,7 +82,10 @@ pub fn carries_candidates(envelope: &Envelope) -> bool {
 
 impl Fixture {
     /// Set the environment variable `FOLKRING_TRACE` to print every event.
-    pub fn new(config: SimulationConfig) -> Self {
+    pub fn new(mut config: SimulationConfig) -> Self {
+        if let Some([stripe_count, partition_count]) = FORCED_COUNTS.get() {
+            config.set_wide_layout(stripe_count, partition_count);
+        }
         let is_traced = std::env::var_os("FOLKRING_TRACE").is_some();
         let mut simulation = Simulation::new(SimulationConfig { is_traced, ..config });
         simulation.wait_until_healthy();
