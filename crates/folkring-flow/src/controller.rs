@@ -35,11 +35,9 @@ pub(crate) const BASE_LATENCY_TICKS: u32 = 3;
 const MIN_LATENCY_RISE: Duration = Duration::from_millis(3);
 const MAX_LATENCY_RISE: Duration = Duration::from_millis(40);
 const RISING_SAMPLE_COUNT: usize = 6;
-/// The rate that leases guarantee, in units of the mean throughput: with spare credits, and without.
+/// The rate that leases guarantee, in units of the mean throughput: with spare credits, and without them at a load of 100%.
 pub(crate) const SPARE_RATE_FACTOR: f64 = 2.0;
 const LIMITED_RATE_FACTOR: f64 = 0.75;
-/// The share of the planned requests that passes the stale filter.
-const PLANNED_WRITE_SHARE: f64 = 0.5;
 /// Scarce credits mean an overload if, relative to the throughput before them, the completed writes exceed the first
 /// factor, and the second together with the waiting ones. A leader without a reserve completes no more than before.
 const MIN_OVERLOAD_RATE_FACTOR: f64 = 0.9;
@@ -93,6 +91,8 @@ pub struct CreditController {
     limited_times: Option<(Instant, Instant)>,
     /// The latency is above the target because of a queue. Leases then guarantee no rate.
     is_congested: bool,
+    /// When the last congestion began, and the throughput then. It shows a loss of capacity a second before the load does.
+    last_congestion: Option<(Instant, f64)>,
     /// Since when the latency has also been far above the target. The queues are then drained, and a latency that
     /// remains is the new base latency.
     excess_since: Option<Instant>,
@@ -116,6 +116,7 @@ impl CreditController {
             estimate: Estimate::default(),
             limited_times: None,
             is_congested: false,
+            last_congestion: None,
             excess_since: None,
             base_latency_limit: None,
             ordinary_weight_per_s: 0.0,
@@ -230,8 +231,13 @@ impl CreditController {
                 (MIN_LATENCY_RISE..MAX_LATENCY_RISE).contains(&later.latency.saturating_sub(earlier.latency))
             })
             .count();
+        let was_congested = self.is_congested;
         self.is_congested = latency > self.estimate.compute_target_latency()
-            && (self.is_congested || rise_count >= RISING_SAMPLE_COUNT || latency > MAX_BASE_LATENCY);
+            && (was_congested || rise_count >= RISING_SAMPLE_COUNT || latency > MAX_BASE_LATENCY);
+        self.last_congestion.take_if(|(start, _)| now > *start + HISTORY_DURATION);
+        if self.is_congested && !was_congested {
+            self.last_congestion = Some((now, self.measure_results(latency).0));
+        }
         let is_excessive = self.is_congested && latency > self.estimate.compute_target_latency() * 3 / 2;
         self.excess_since = is_excessive.then(|| self.excess_since.unwrap_or(now));
         let is_steady = self
@@ -282,15 +288,13 @@ impl CreditController {
         {
             self.overloaded_until = context.now + DRAIN_INTERVAL;
         }
-        // The mean lags behind a load that starts, which would otherwise wait for credits although no role is busy.
-        let planned_weight_per_s =
-            PLANNED_WRITE_SHARE * context.map().layout().plan.load.requests_per_s as f64;
+        // Stalls and a load that starts make credits scarce too, and a lower rate shortens neither. So a planned load keeps the
+        // rate for which the busiest role has capacity.
+        let planned_weight_per_s = (context.map().layout().plan.load.requests_per_s as f64)
+            .min(self.last_congestion.map_or(SPARE_RATE_FACTOR * peak_weight_per_s, |(_, rate)| rate))
+            .min(LIMITED_RATE_FACTOR * mean_weight_per_s * 100.0 / f64::from(load_percent.max(1)));
         let rate_factor = if limited_duration.is_some() { LIMITED_RATE_FACTOR } else { SPARE_RATE_FACTOR };
-        let mut leased_weight_per_s = rate_factor * mean_weight_per_s;
-        if load_percent < SATURATED_LOAD_PERCENT {
-            leased_weight_per_s =
-                leased_weight_per_s.max(planned_weight_per_s.min(SPARE_RATE_FACTOR * peak_weight_per_s));
-        }
+        let leased_weight_per_s = planned_weight_per_s.max(rate_factor * mean_weight_per_s);
         let lease_s = if self.is_congested { MAX_LEASE_S } else { credit_count / leased_weight_per_s };
 
         let is_draining = self.excess_since.is_some_and(|since| since < self.sample_start)

@@ -7,6 +7,7 @@ mod faults;
 mod load_run;
 mod lost_domains;
 mod saturation;
+mod slow_paths;
 mod takeovers;
 
 use folkring_sim::{CrashKind, MessageFate};

@@ -70,6 +70,10 @@ impl LoadRun {
     /// A cluster with the production write path of `scale`, few feed gateways, and the delays of one-core machines. Its ids have a time, so the proxies'
     /// caches validate them, and the attempts of a write alternate between two write gateways.
     pub fn start_large_cluster(seed: u64, scale: u64) -> Self {
+        Self::start_planned_cluster(seed, scale, Load::from_scale(scale))
+    }
+
+    pub fn start_planned_cluster(seed: u64, scale: u64, load: Load) -> Self {
         let machine_count = if scale == 1 { 100 } else { 150 };
         let mut config = SimulationConfig {
             seed,
@@ -80,7 +84,7 @@ impl LoadRun {
         };
         // The least credits are in proportion to the load, which is a tenth or a hundredth of the planned one.
         config.settings.min_in_flight_requests = if scale == 1 { 32 } else { 8 };
-        config.topology.plan.load = Load { feed_count: 30, ..Load::from_scale(scale) };
+        config.topology.plan.load = Load { feed_count: 30, ..load };
         config.settings.batch_interval_us = 5_000;
         let mut fixture = Fixture::new(config);
         fixture.gateways = fixture.cluster.map.list_write_gateways();
