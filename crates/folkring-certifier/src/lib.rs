@@ -3,7 +3,6 @@
 //! A batch arrives either whole or as [keys](folkring_keys). Both reach the same `rules`, and both give [`Outcomes`]. For a whole
 //! batch the certifier also builds the transactions, with the function that a log server uses for a body.
 
-mod dependencies;
 mod edits;
 mod put;
 mod rules;
@@ -47,8 +46,6 @@ pub struct Conditions<'a> {
     pub slot_owners: &'a [ShardId],
     /// By shard: why it accepts no new transaction. A full disk still accepts those that close offers.
     pub shard_refusals: &'a [Option<Refusal>],
-    /// Without it, dependencies are not checked.
-    pub durability: Option<&'a folkring_wire::certification::Durability>,
     /// If false, every candidate is validated again.
     pub trusts_validations: bool,
 }
@@ -61,15 +58,7 @@ impl<'a> Conditions<'a> {
         shard_refusals: &'a [Option<Refusal>],
     ) -> Self {
         let times = ExpiryTimes::new(log_time, None);
-        Self {
-            times,
-            id_horizon: 0,
-            fill_horizon: 0,
-            slot_owners,
-            shard_refusals,
-            durability: None,
-            trusts_validations: true,
-        }
+        Self { times, id_horizon: 0, fill_horizon: 0, slot_owners, shard_refusals, trusts_validations: true }
     }
 
     /// Whether replicas may have deleted a request id that states `time_s`.
@@ -110,13 +99,6 @@ pub struct Certifier {
     pub disputed_times: std::ops::Range<UnixMillis>,
     /// Whether a write waits for that.
     pub is_rewind_required: std::cell::Cell<bool>,
-    /// Whether a transaction may depend on an unstable version. Those are collected in `unstable_versions`.
-    pub can_copy_dependencies: bool,
-    pub unstable_versions: Vec<Revision>,
-    /// The destination of a slot move stores the slot's transactions only after this revision, so it may lack such a version.
-    pub move_start_revision: Revision,
-    /// The version that has caused the proxy's rejection, if the current candidate is one.
-    rejected_version: Option<(folkring_book::OfferId, Revision)>,
     revision: Revision,
     window_entry_count: usize,
     window: Window,
@@ -136,10 +118,6 @@ impl Certifier {
             time_floors: Default::default(),
             disputed_times: 0..0,
             is_rewind_required: false.into(),
-            can_copy_dependencies: false,
-            unstable_versions: Vec::new(),
-            move_start_revision: Revision(0),
-            rejected_version: None,
             revision,
             window_entry_count,
             window: Window::new(window_entry_count),
@@ -203,10 +181,6 @@ impl Certifier {
                 let offers = (remaining_offers.split_off_mut(..header.offer_count as usize))
                     .expect("offer_count offers were decoded");
                 let previous_revision = self.revision;
-                if let folkring_wire::certification::CandidateKind::Reject { rejection, .. } = &header.kind {
-                    self.rejected_version =
-                        rejection.offer_id.zip(rejection.current.map(|current| current.0));
-                }
                 let is_id_expired = conditions.is_id_expired(header.request.and_then(|(id, _)| id.time_s));
                 let decision = match conditions.trusts_validations && !is_id_expired {
                     true => self.decide_candidate(&KeyHeader::new(header, offers), offers, &mut batch),

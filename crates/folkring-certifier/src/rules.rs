@@ -60,7 +60,7 @@ impl Findings {
                     ..Default::default()
                 }
             }
-            Decision::Revalidate | Decision::Refuse(_) | Decision::AwaitVersion(..) => Exception::default(),
+            Decision::Revalidate | Decision::Refuse(_) => Exception::default(),
         }
     }
 
@@ -115,12 +115,6 @@ impl Certifier {
         offers: &mut [ResolvedOffer],
         batch: &mut Batch,
     ) -> Result<(), Decision> {
-        let (Decision::Expire { offer_index } | Decision::LogRejection { offer_index }) = decision else {
-            unreachable!()
-        };
-        let version = offers.get(offer_index).map(|offer| (offer.candidate.offer_id, offer.previous_version));
-        let id_slot = id_key.map(IdKey::slot).filter(|_| matches!(decision, Decision::LogRejection { .. }));
-        self.check_dependencies(id_slot, version.or(self.rejected_version).into_iter(), false, batch)?;
         let Decision::Expire { offer_index } = decision else {
             return self.assign_revision(id_key, std::iter::empty(), false, batch);
         };
@@ -174,10 +168,6 @@ impl Certifier {
             return Ok(());
         }
         let closes_offers = matches!(header.kind, KeyKind::Cancel { .. } | KeyKind::CloseOffers);
-        let versions = offers.iter().filter(|offer| offer.is_changed);
-        let versions = versions.map(|offer| (offer.candidate.offer_id, offer.previous_version));
-        let has_hidden_dependencies = closes_offers || !offers[0].is_changed;
-        self.check_dependencies(header.id_key.map(IdKey::slot), versions, has_hidden_dependencies, batch)?;
         self.assign_revision(
             header.id_key,
             changed_offers.clone().map(|offer| offer.offer_id),

@@ -163,6 +163,8 @@ impl Consensus {
     pub fn record_stable_revision(&mut self, revision: Revision) {
         if LogGeneration::from_index(self.applied().index()) == LogGeneration::from_term(self.term()) {
             self.stable_revision = self.stable_revision.max(revision);
+            let stable_revision = self.stable_revision();
+            self.log_mut().allow_truncation(stable_revision);
         }
     }
 

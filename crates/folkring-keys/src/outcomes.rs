@@ -20,7 +20,6 @@ const LOG_REJECTION: u64 = 2;
 const EXPIRE: u64 = 3;
 const REVALIDATE: u64 = 4;
 const REFUSE: u64 = 5;
-const AWAIT_VERSION: u64 = 6;
 const HAS_TERMS: u64 = 8;
 const HAS_OTHER_BODY: u64 = 16;
 const UPDATE_COUNT_SHIFT: u32 = 5;
@@ -44,7 +43,6 @@ pub enum Decision {
     },
     Revalidate,
     Refuse(Refusal),
-    AwaitVersion(OfferId, Revision),
 }
 
 /// What the leader knew about one candidate's offers, and its validation did not.
@@ -82,10 +80,6 @@ impl OutcomeWriter {
             Decision::LogRejection { offer_index } => (LOG_REJECTION, Some(offer_index)),
             Decision::Expire { offer_index } => (EXPIRE, Some(offer_index)),
             Decision::Revalidate => (REVALIDATE, None),
-            Decision::AwaitVersion(offer_id, version) => {
-                self.values.append_serialized(&(offer_id, version));
-                (AWAIT_VERSION, None)
-            }
             Decision::Refuse(refusal) => {
                 self.values.append_serialized(&refusal);
                 (REFUSE, None)
@@ -164,7 +158,6 @@ impl<'a> OutcomeReader<'a> {
             EXPIRE => Decision::Expire { offer_index: reader.take_integer() as usize },
             REVALIDATE => Decision::Revalidate,
             REFUSE => Decision::Refuse(reader.take_serialized()),
-            AWAIT_VERSION => Decision::AwaitVersion(reader.take_serialized(), reader.take_serialized()),
             code => panic!("an exception has the unknown decision {code}"),
         };
         for _ in 0..head >> UPDATE_COUNT_SHIFT {

@@ -31,11 +31,6 @@ pub enum Verdict<'a> {
         min_revision: Revision,
     },
     Refused(Refusal),
-    /// The transaction would depend on a version that only the sequencers may have. Validate again when it is stable.
-    AwaitVersion {
-        offer_id: folkring_book::OfferId,
-        version: Revision,
-    },
 }
 
 /// What the proxy needs, beyond its validation, to build the result.
@@ -69,10 +64,7 @@ impl<'a> Resolution<'a, '_> {
                 self.header.request.is_some() || self.offers.iter().any(|offer| offer.is_changed)
             }
             Decision::LogRejection { .. } | Decision::Expire { .. } => true,
-            Decision::Reject { .. }
-            | Decision::Revalidate
-            | Decision::Refuse(_)
-            | Decision::AwaitVersion(..) => false,
+            Decision::Reject { .. } | Decision::Revalidate | Decision::Refuse(_) => false,
         }
     }
 
@@ -179,7 +171,6 @@ impl<'a> Resolution<'a, '_> {
                 Verdict::Rejected(self.build_rejection(offer_index))
             }
             Decision::Expire { .. } | Decision::Revalidate => Verdict::Revalidate { min_revision: revision },
-            Decision::AwaitVersion(offer_id, version) => Verdict::AwaitVersion { offer_id, version },
             Decision::Refuse(refusal) => Verdict::Refused(refusal),
         }
     }

@@ -1,7 +1,7 @@
 //! The machine log: one sync per entry for all shard replicas of a machine.
 //!
 //! It syncs the machine's slice of each entry, usually before the entry commits, and reports for the replicas.
-//! They receive the entry once it is committed, and write their own logs a few times per second. So a replica's durable
+//! They receive the entry once it is committed, apply it once it is stable, and write their own logs a few times per second. So a replica's durable
 //! state is its own disk followed by the slices in the `store`:
 //!
 //! ```text
@@ -44,6 +44,8 @@ pub struct MachineLog {
     held_since: Instant,
     prompt_until: Instant,
     next_delivery_at: Instant,
+    /// Until this time a newer stable revision waits for the next entry, unless a replica needs it promptly.
+    next_entry_due_at: Instant,
 }
 
 impl MachineLog {
@@ -56,6 +58,7 @@ impl MachineLog {
             held_since: Instant::NEVER,
             prompt_until: Instant::default(),
             next_delivery_at: Instant::default(),
+            next_entry_due_at: Instant::default(),
         })
     }
 
@@ -70,7 +73,7 @@ impl MachineLog {
     }
 
     fn store_new_batches(&mut self, context: &mut Context) {
-        let Self { relay, store, replicas, is_busy, .. } = self;
+        let Self { relay, store, replicas, is_busy, next_entry_due_at, .. } = self;
         let store_batch =
             |store: &mut SliceStore, context: &Context, batch: &CommittedBatch, term, map_version| {
                 // The replicas are selected by the newest map, so that map must also have selected the slots.
@@ -81,7 +84,8 @@ impl MachineLog {
                 }
             };
         relay.receive_log(context, |context, batch, map_version| {
-            *is_busy = batch.has_several_transactions();
+            (*is_busy, *next_entry_due_at) =
+                (batch.has_several_transactions(), context.now + MIN_DELIVERY_INTERVAL);
             store.record_commit(context, batch.position);
             // A map can give a replica slots that it lacks, so no replica is covered beyond one until it has synced it.
             if !matches!(batch.control, Some(Control::Map(_))) {
@@ -161,6 +165,8 @@ impl RoleMachine for MachineLog {
             context.request_poll(context.now);
         }
         self.relay.publisher.holds_slices = has_started_write || !self.is_delivery_due(context);
+        self.relay.publisher.defers_confirmations =
+            context.now >= self.prompt_until && !context.is_due(self.next_entry_due_at);
         self.relay.poll(context);
         self.store.poll_maintenance(context);
     }

@@ -74,7 +74,7 @@ impl RequestState {
         let Task::Write(write) = &self.task else { return decision };
         let is_new = matches!(self.observations[0].answer, Answer::IdAbsent);
         let refusal = controls.find_refusal(&write.request).filter(|_| is_new).or_else(|| match decision {
-            Decision::Certify | Decision::CertifyWhenStable { .. } => self.find_candidate_refusal(controls),
+            Decision::Certify => self.find_candidate_refusal(controls),
             _ => None,
         });
         match (refusal, self.read_revision) {

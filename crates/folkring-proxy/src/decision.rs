@@ -36,11 +36,6 @@ pub(crate) enum Decision {
     /// Validate again after a delay, in which a replica reads its disk.
     WaitForLoad,
     Certify,
-    /// The candidate depends on this version of an offer that it does not name.
-    CertifyWhenStable {
-        offer_id: OfferId,
-        version: Revision,
-    },
     /// Only the certifier can establish that the request id is still absent.
     CertifyRejection {
         rejection: Rejection,

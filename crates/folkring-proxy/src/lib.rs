@@ -269,14 +269,6 @@ impl Proxy {
                 context.count_event("proxy_revision_reads_after_validation");
                 self.start_attempt(context, request, true);
             }
-            Decision::CertifyWhenStable { offer_id, version } => {
-                if self.responder.is_stable(offer_id.slot(), version) {
-                    self.submit_candidate(context, request);
-                } else {
-                    context.count_event("proxy_waits_for_stable_versions");
-                    self.responder.defer_request(context, request, offer_id, version);
-                }
-            }
             Decision::Revalidate { min_revision } => {
                 context.count_event("proxy_lagging_validations");
                 self.revalidate_request(context, request, min_revision);
@@ -355,7 +347,6 @@ impl RoleMachine for Proxy {
                 if LogGeneration::from_map_version(durability.map_version) == self.generation =>
             {
                 self.responder.update_durability(context, durability);
-                self.resume_deferred_requests(context);
             }
             Message::CertifyRefused(name) => self.submitter.handle_refusal(context, from, name),
             Message::Stripe(message) => self.submitter.bodies.handle_message(context, from, message),

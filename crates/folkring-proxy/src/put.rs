@@ -28,8 +28,6 @@ use crate::request::{Observation, RequestState};
 struct FoundOffer<'a> {
     offer_id: OfferId,
     state: OfferState,
-    /// The revision since which the key names this state.
-    revision: Revision,
     terms: Option<(&'a OfferIdentity, &'a Wants)>,
     is_reopenable: bool,
     is_adoption: bool,
@@ -37,8 +35,7 @@ struct FoundOffer<'a> {
 
 #[derive(Clone, Copy)]
 enum Step<'a> {
-    /// With the closed offer that the new one replaces.
-    Create(Option<FoundOffer<'a>>),
+    Create,
     Expire(FoundOffer<'a>),
     Apply(FoundOffer<'a>),
 }
@@ -50,9 +47,9 @@ fn get_key_observation(request: &RequestState) -> &Observation {
 
 fn find_offer<'a>(put: &Put, request: &'a RequestState) -> Result<Option<FoundOffer<'a>>, Rejection> {
     if let Answer::Key(record) = &get_key_observation(request).answer {
-        let KeyRecord { revision, offer_id, state, is_reopenable, ref terms } = **record;
+        let KeyRecord { offer_id, state, is_reopenable, ref terms, .. } = **record;
         let terms = terms.as_ref().map(|(identity, wants)| (identity, wants));
-        return Ok(Some(FoundOffer { offer_id, state, revision, terms, is_reopenable, is_adoption: false }));
+        return Ok(Some(FoundOffer { offer_id, state, terms, is_reopenable, is_adoption: false }));
     }
     let Some(offer_id) = put.adopt_offer_id else { return Ok(None) };
     let (member_id, reject) = (put.terms.member_id, |cause| Rejection::new(cause).with_offer(offer_id));
@@ -65,12 +62,12 @@ fn find_offer<'a>(put: &Put, request: &'a RequestState) -> Result<Option<FoundOf
     if !identity.offer_key.is_empty() {
         return Err(reject(RejectionCause::OfferHasOtherKey).with_state(&state));
     }
-    let (revision, terms) = (state.version, Some((identity, wants)));
-    Ok(Some(FoundOffer { offer_id, state, revision, terms, is_reopenable: false, is_adoption: true }))
+    let terms = Some((identity, wants));
+    Ok(Some(FoundOffer { offer_id, state, terms, is_reopenable: false, is_adoption: true }))
 }
 
 fn select_step<'a>(put: &Put, request: &'a RequestState) -> Result<Step<'a>, Rejection> {
-    let Some(mut offer) = find_offer(put, request)? else { return Ok(Step::Create(None)) };
+    let Some(mut offer) = find_offer(put, request)? else { return Ok(Step::Create) };
     if offer.state.is_open() && offer.state.is_due_to_expire(get_key_observation(request).log_time) {
         if !put.dry_run {
             return Ok(Step::Expire(offer));
@@ -78,13 +75,13 @@ fn select_step<'a>(put: &Put, request: &'a RequestState) -> Result<Step<'a>, Rej
         offer.state.status = OfferStatus::Expired;
     }
     Ok(match put.reopen.replaces_offer(offer.state.status, offer.is_reopenable) {
-        true => Step::Create(Some(offer)),
+        true => Step::Create,
         false => Step::Apply(offer),
     })
 }
 
 pub(crate) fn will_create_offer(put: &Put, request: &RequestState) -> bool {
-    matches!(select_step(put, request), Ok(Step::Create(_)))
+    matches!(select_step(put, request), Ok(Step::Create))
 }
 
 impl FoundOffer<'_> {
@@ -143,12 +140,8 @@ pub(crate) fn decide_put(put: &Put, request: &RequestState) -> Decision {
         |put_result, offer| respond_with(WriteResult::ValidPut { revision: key.revision, put_result, offer });
     let decision = select_step(put, request).and_then(|step| {
         Ok(match step {
-            Step::Create(_) if put.dry_run => report_valid(PutResult::Created, None),
-            // A recovery of the log could otherwise keep the new offer, and lose the write that closed the old one.
-            Step::Create(Some(offer)) => {
-                Decision::CertifyWhenStable { offer_id: offer.offer_id, version: offer.revision }
-            }
-            Step::Create(None) | Step::Expire(_) => Decision::Certify,
+            Step::Create if put.dry_run => report_valid(PutResult::Created, None),
+            Step::Create | Step::Expire(_) => Decision::Certify,
             Step::Apply(offer) => match offer.predict_result(put, key)? {
                 put_result if put.dry_run => {
                     let (identity, wants) = offer.clone_terms(put);
@@ -173,7 +166,7 @@ pub(crate) fn decide_put(put: &Put, request: &RequestState) -> Decision {
 fn build_candidate(put: &Put, request: &RequestState) -> (CandidateOffer, OfferIdentity, Wants) {
     let step = select_step(put, request).expect("a rejected put has no offer");
     let (offer_id, state, operation) = match step {
-        Step::Create(_) => {
+        Step::Create => {
             let offer_id = OfferId::new(Revision(0), put.terms.member_id.slot());
             (offer_id, OfferState::from_terms(&put.terms), StateOperation::Post)
         }

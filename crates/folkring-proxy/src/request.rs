@@ -50,6 +50,8 @@ pub(crate) struct RequestState {
     pub(crate) read_revision: Option<Revision>,
     /// The commit revision after the leader has rejected the request, possibly because of any earlier transaction.
     pub(crate) rejected_at: Option<Revision>,
+    /// The leader has committed the request, and no other write to its offer has followed `observations`.
+    pub(crate) has_replaced_observed_version: bool,
     /// The cache was behind or insufficient for this request, so only shards validate it.
     pub(crate) bypasses_cache: bool,
     /// The leader has returned a candidate of this request for another validation.
@@ -81,6 +83,7 @@ impl RequestState {
             min_revision: Revision(0),
             read_revision: None,
             rejected_at: None,
+            has_replaced_observed_version: false,
             bypasses_cache: false,
             was_returned: false,
             has_awaited_rival: false,

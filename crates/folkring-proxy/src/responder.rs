@@ -1,11 +1,11 @@
-//! The only way out of the proxy. It holds every `COMMITTED` result, first or repeated, until a majority of
-//! each touched shard has synced it. It holds a rejection, a dry run's result or a read's revision until every
-//! transaction that it shows is [stable](Durability), and a request until the version that it would spend is.
+//! The only way out of the proxy. It holds every `COMMITTED` result, first or repeated, until a majority of each touched shard
+//! has synced it and its dependency is [stable](Durability). It holds a rejection, a dry run's result or a read's revision
+//! until every transaction that it shows is stable.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use folkring_book::{Commit, Effect, OfferId, Refusal, Revision, Slot, WriteResult};
+use folkring_book::{Commit, Effect, Operation, Refusal, Revision, Slot, WriteResult};
 use folkring_role::{Context, Pacer};
 use folkring_wire::certification::Durability;
 use folkring_wire::codec::append_value;
@@ -18,14 +18,34 @@ use crate::request::{Observation, Request};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
+fn find_observed_version(request: &Request) -> Revision {
+    request.observations.iter().map(Observation::get_version).max().unwrap_or_default()
+}
+
+/// A recovery of the log keeps `commit` if this revision is stable. It is at least the recovery's `compute_dependency`.
+fn compute_dependency(request: &Request, commit: &Commit) -> Revision {
+    match (&request.task, &commit.effect) {
+        (_, Effect::Receipt(receipt)) => {
+            receipt.fills.iter().map(|fill| fill.version).max().unwrap_or_default()
+        }
+        (Task::Write(write), _) if matches!(write.request.operation, Operation::Post(_)) => Revision(0),
+        (_, Effect::Offer(offer) | Effect::Put(_, offer))
+            if request.has_replaced_observed_version
+                && offer.version == commit.revision
+                && offer.offer_id.post_revision() < commit.revision =>
+        {
+            find_observed_version(request)
+        }
+        _ => commit.revision,
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Responder {
     /// Durable revisions by shard, with the map whose slot owners they refer to.
     durability: Option<(std::sync::Arc<ClusterMap>, Vec<Revision>)>,
     pub(crate) stable_revision: Revision,
     held: Vec<(Request, Response)>,
-    /// Requests that are validated again when this version of this offer is stable.
-    deferred: Vec<(Request, OfferId, Revision)>,
     /// Since when results have been held without any being released.
     waiting_since: Option<Instant>,
     timeout_pacer: Pacer,
@@ -40,34 +60,11 @@ pub(crate) struct Responder {
 
 impl Responder {
     pub(crate) fn is_holding_results(&self) -> bool {
-        !self.held.is_empty() || !self.deferred.is_empty()
+        !self.held.is_empty()
     }
 
     pub(crate) fn take_held_requests(&mut self) -> Vec<Request> {
-        let deferred = self.deferred.drain(..).map(|(request, ..)| request);
-        self.held.drain(..).map(|(request, _)| request).chain(deferred).collect()
-    }
-
-    pub(crate) fn defer_request(
-        &mut self,
-        context: &Context,
-        request: Request,
-        offer_id: OfferId,
-        version: Revision,
-    ) {
-        self.waiting_since.get_or_insert(context.now);
-        self.deferred.push((request, offer_id, version));
-    }
-
-    /// Returns the requests whose awaited version is stable.
-    pub(crate) fn take_ready_requests(&mut self) -> Vec<(Request, OfferId, Revision)> {
-        let mut deferred = std::mem::take(&mut self.deferred);
-        let ready = Vec::from_iter(
-            deferred.extract_if(.., |(_, offer_id, version)| self.is_stable(offer_id.slot(), *version)),
-        );
-        self.deferred = deferred;
-        self.waiting_since.take_if(|_| !ready.is_empty());
-        ready
+        self.held.drain(..).map(|(request, _)| request).collect()
     }
 
     /// Each poll adds a log entry that a lagging shard must also apply, so the interval grows with the wait.
@@ -109,26 +106,21 @@ impl Responder {
         slots.all(|slot| self.get_durable_revision(slot) >= commit.revision)
     }
 
-    pub(crate) fn is_stable(&self, slot: Slot, revision: Revision) -> bool {
-        revision <= self.stable_revision || revision <= self.get_durable_revision(slot)
-    }
-
     /// Whether the offers and the id of `request` are stable as far as they can have caused its result.
-    fn has_stable_inputs(&self, context: &Context, request: &Request) -> bool {
-        let (mut versions, mut is_stable) = (request.observations.iter().map(Observation::get_version), true);
-        request.task.visit_checks(&context.settings, |check| {
-            is_stable &=
-                self.is_stable(check.slot(), versions.next().max(request.rejected_at).unwrap_or_default());
-        });
-        is_stable
+    fn has_stable_inputs(&self, request: &Request) -> bool {
+        find_observed_version(request).max(request.rejected_at.unwrap_or_default()) <= self.stable_revision
     }
 
-    fn can_release(&self, context: &Context, request: &Request, response: &Response) -> bool {
+    fn can_release(&self, request: &Request, response: &Response) -> bool {
         match response {
-            Response::Write(WriteResult::Committed(commit)) => self.is_durable(&request.task, commit),
+            Response::Write(WriteResult::Committed(commit)) => {
+                self.is_durable(&request.task, commit)
+                    && (commit.revision <= self.stable_revision
+                        || compute_dependency(request, commit) <= self.stable_revision)
+            }
             Response::Write(
                 WriteResult::Rejected(_) | WriteResult::Valid { .. } | WriteResult::ValidPut { .. },
-            ) => self.has_stable_inputs(context, request),
+            ) => self.has_stable_inputs(request),
             Response::Revision { commit_revision: revision, .. } | Response::Key { revision, .. } => {
                 *revision <= self.stable_revision
             }
@@ -139,7 +131,7 @@ impl Responder {
     }
 
     pub(crate) fn respond(&mut self, context: &mut Context, mut request: Request, response: Response) {
-        if !self.can_release(context, &request, &response) {
+        if !self.can_release(&request, &response) {
             // The leader may have logged its rejection under the request id.
             request.may_have_committed |= request.rejected_at.is_some()
                 || matches!(response, Response::Write(WriteResult::Committed(_)));
@@ -199,8 +191,7 @@ impl Responder {
         {
             let now = context.now;
             let held = self.held.extract_if(.., |(request, _)| now >= request.deadline);
-            let deferred = self.deferred.extract_if(.., |(request, ..)| now >= request.deadline);
-            for request in Vec::from_iter(held.map(|entry| entry.0).chain(deferred.map(|entry| entry.0))) {
+            for (request, _) in Vec::from_iter(held) {
                 context.count_event("proxy_durability_timeouts");
                 let response = request.build_refusal(Refusal::Unavailable);
                 self.respond(context, request, response);

@@ -1,7 +1,7 @@
 //! Turns the leader's verdicts into responses, or into further validations.
 
 use folkring_book::{Commit, UnixMillis, WriteResult};
-use folkring_keys::{Verdict, resolve_verdicts};
+use folkring_keys::{Patch, Verdict, resolve_verdicts};
 use folkring_role::Context;
 use folkring_wire::batch::LogGeneration;
 use folkring_wire::certification::VerdictBatch;
@@ -53,7 +53,6 @@ impl Proxy {
             self.handle_verdict(context, request, verdict, reply.outcomes.log_time);
         }
         assert_eq!(verdicts.next(), None, "{:?} has more verdicts than candidates", reply.name);
-        self.resume_deferred_requests(context);
         let commit_revision = reply.commit_revision;
         context.add_to_counter("proxy_deferred_rivals", batch.rivals.requests.len() as u64);
         for request in batch.rivals.requests {
@@ -83,12 +82,6 @@ impl Proxy {
         }
     }
 
-    pub(crate) fn resume_deferred_requests(&mut self, context: &mut Context) {
-        for (request, _, version) in self.responder.take_ready_requests() {
-            self.revalidate_request(context, request, version);
-        }
-    }
-
     fn handle_verdict(
         &mut self,
         context: &mut Context,
@@ -96,6 +89,8 @@ impl Proxy {
         verdict: Verdict,
         log_time: UnixMillis,
     ) {
+        request.has_replaced_observed_version =
+            matches!(verdict, Verdict::Committed { patch: Patch::None, .. });
         let result = match (verdict, &request.task) {
             (Verdict::Revalidate { min_revision }, _) => {
                 context.count_event("proxy_repeated_validations");
@@ -104,10 +99,6 @@ impl Proxy {
                 return self.revalidate_request(context, request, min_revision);
             }
             (Verdict::Refused(refusal), _) => return self.refuse_request(context, request, refusal),
-            (Verdict::AwaitVersion { offer_id, version }, _) => {
-                context.count_event("proxy_waits_for_stable_versions");
-                return self.responder.defer_request(context, request, offer_id, version);
-            }
             (Verdict::Rejected(rejection), _) => {
                 request.rejected_at = Some(self.commit_revision);
                 WriteResult::Rejected(rejection)

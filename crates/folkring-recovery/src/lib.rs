@@ -12,6 +12,7 @@
 //! The replicas are used only through [`RecoveryRequest`]. See `journal/log-recovery.md`.
 
 mod coverage;
+mod cut;
 mod lost_machines;
 mod merge;
 mod outdated_shards;
@@ -350,8 +351,8 @@ impl LogRecovery {
     fn finish_attempt(&self, context: &mut Context, result: AcceptanceResult) {
         let reading = self.reading.as_ref().filter(|_| result.is_ok() && self.request.is_confirmed);
         for (replica, shard_id) in list_replicas(context) {
-            let request = reading.and_then(|Reading { survey, generation, .. }| {
-                let last_index = survey.shards.get(&shard_id)?.end.index;
+            let request = reading.and_then(|Reading { generation, .. }| {
+                let last_index = self.reservation.as_ref()?.find_last_kept_index(shard_id)?;
                 Some(RecoveryRequest::ResumeIn { generation: *generation, last_index })
             });
             let request = request.unwrap_or(RecoveryRequest::Resume);

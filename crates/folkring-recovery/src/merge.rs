@@ -5,16 +5,12 @@
 //!
 //! ```text
 //! entry 8    revision 50 touches A      kept
-//!            revision 51 touches B      lost; it was never acknowledged
-//!            revision 52 touches A, B   kept, and given to B
+//!            revision 51 touches B      lost, unless A has hints for B; it was never acknowledged
+//!            revision 52 touches A, B   kept and given to B, unless it depends on a revision after 50
 //! ```
 //!
-//! Nothing is undone, because A may have acknowledged a later write that depends on revision 52. B can apply that loop,
-//! because if it spent a version that revision 51 created, entry 8 has brought A a copy of that transaction. A can also
-//! have [hints](folkring_wire::hints) for B. In both cases revision 51 is kept.
-//!
-//! What each shard lacks becomes its retained slices in the snapshot. Slices beyond the shard's end differ from those
-//! of the lost log, so they get indexes of the new generation.
+//! The [`cut`](crate::cut) decides about the transactions after a lost one. What each shard lacks becomes its retained slices
+//! in the snapshot. Slices beyond the shard's end differ from those of the lost log, so they get indexes of the new generation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -35,6 +31,7 @@ use folkring_wire::{ClusterMap, NodeId, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::coverage::{LogRange, covers_entries, covers_revisions};
+use crate::cut::remove_dependents;
 use crate::outdated_shards::{check_unconfirmed_writes, find_outdated_start, merge_missed_entries};
 use crate::reading::Reading;
 use crate::survey::{ShardExtent, Survey};
@@ -76,7 +73,12 @@ pub(crate) fn build_snapshot(
         let end_index = LogGeneration::from_index(first_index).first_index();
         slices.extend(logged_slices.chain(hinted_slices).filter(|slice| slice.position.index < end_index));
     }
-    let entries = merge_slices(slices.into_iter())?;
+    let mut entries = merge_slices(slices.into_iter())?;
+    let (logged_survey, mut survey) = (survey, survey.clone());
+    let cut = remove_dependents(&survey.map, &mut survey.shards, &mut entries);
+    let survey = &survey;
+    let ends = survey.shards.iter().filter(|(shard_id, _)| !is_outdated(shard_id));
+    let first_index = ends.map(|(_, extent)| extent.end.index).fold(first_index, u64::min);
     let missed_entries = merge_missed_entries(survey, &entries, first_index);
     let base_index = first_index - missed_entries.len() as u64;
 
@@ -95,7 +97,9 @@ pub(crate) fn build_snapshot(
         ));
     }
     let position = renumber(Position { index: last.index + 1, revision, ..last });
-    let state = build_state(survey, log.applied(), first_map, position, membership);
+    let mut first_map = ClusterMap::clone(first_map);
+    first_map.extension.recovery_cuts.extend(cut.map(|cut| (cut, revision)));
+    let state = build_state(survey, log.applied(), &Arc::new(first_map), position, membership);
     let mut retained = BTreeMap::new();
     for (&shard_id, extent) in &survey.shards {
         let slices = if is_outdated(&shard_id) {
@@ -112,7 +116,7 @@ pub(crate) fn build_snapshot(
             }
             build_slices(&own_entries, &start, extent, &state, std::convert::identity)
         } else {
-            let start = find_covered_start(survey, excerpts, &suffix, log, shard_id)?;
+            let start = find_covered_start(logged_survey, excerpts, &suffix, log, shard_id)?;
             build_slices(&entries, &start, extent, &state, renumber)
         };
         check_dependencies(shard_id, extent, &slices, survey.advice)?;
@@ -151,7 +155,7 @@ fn find_covered_start(
     log: &EntryLog,
     shard_id: ShardId,
 ) -> Result<Position, String> {
-    let (&ShardExtent { start, applied_end, end, map_version, .. }, sequencer) =
+    let (&ShardExtent { start, stable_end, logged_end, end, map_version, .. }, sequencer) =
         (&survey.shards[&shard_id], log.vote().raft_id.node_id());
     let retained_ranges = (excerpts.values().flat_map(|excerpt| &excerpt.hints))
         .filter(|(hinted_id, _)| *hinted_id == shard_id)
@@ -196,8 +200,16 @@ fn find_covered_start(
             ));
         }
     }
+    let own_ranges = list_shard_ranges(shard_id);
+    let covered_start =
+        [start, stable_end].into_iter().find(|&start| covers_entries(&own_ranges, start, end));
     // The excerpt of the replica that reaches `end` includes its whole suffix.
-    Ok(if covers_entries(&list_shard_ranges(shard_id), start, end) { start } else { applied_end })
+    covered_start.or((stable_end.revision == logged_end.revision).then_some(logged_end)).ok_or_else(|| {
+        format!(
+            "no replica of shard {shard_id} can read its log from revision {} to {}; {}",
+            stable_end.revision, logged_end.revision, survey.advice
+        )
+    })
 }
 
 fn merge_slices<'a>(slices: impl Iterator<Item = &'a CommittedBatch>) -> Result<Entries, String> {
@@ -214,6 +226,7 @@ fn merge_slices<'a>(slices: impl Iterator<Item = &'a CommittedBatch>) -> Result<
         insert_records(records, &slice.transactions);
         copies.extend(slice.get_dependencies());
     }
+    // Only a leader of storage format 4 has written copies.
     for &EntryExcerpt { index, revision, log_time, ref transactions } in copies {
         // No shard has the entry, so it gets a position of the new generation, and its hash is never compared.
         let position = Position { index, revision, hash: 0 };

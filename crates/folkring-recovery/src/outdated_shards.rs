@@ -9,7 +9,7 @@
 //! outdated   generation 0: ... 48         it receives 52 and the first map
 //! ```
 //!
-//! So those entries are merged by revision. Nothing records what the earlier recovery dropped, so the logs must prove that
+//! So those entries are merged by revision. The map has the earlier recovery's cut, but not which revisions it lacked, so the logs must prove that
 //! the outdated shard has no part of such a transaction.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -124,7 +124,11 @@ pub(crate) fn find_outdated_start(
             return Err(format_error(&format!("that has dropped its entry at revision {revision} on")));
         }
     }
-    Ok(if log.after_index <= extent.start.index { extent.start } else { extent.applied_end })
+    let mut starts = [extent.start, extent.stable_end, extent.logged_end].into_iter();
+    (starts.find(|start| {
+        (log.after_index.min(extent.logged_end.index)..=extent.end.index).contains(&start.index)
+    }))
+    .ok_or_else(|| format!("no replica of shard {shard_id} can read the end of its log; {}", survey.advice))
 }
 
 /// Requires that the unconfirmed writes in the machine logs of the outdated shards belong to the lost log. A replica proves

@@ -10,7 +10,7 @@ use folkring_wire::batch::{CommittedBatch, LogGeneration};
 use folkring_wire::map::{REPLICA_COUNT, ShardSpec};
 use folkring_wire::recovery::{MIN_PAGE_BYTES, RecoveryRequest};
 use folkring_wire::sequencer::snapshot::{Snapshot, take_page};
-use folkring_wire::{Instant, NodeId};
+use folkring_wire::{Instant, NodeId, ShardId};
 
 use crate::survey::Survey;
 
@@ -57,6 +57,13 @@ impl Reservation {
             }
         }
         Self { snapshot, pending_replicas, full_replicas: BTreeSet::new() }
+    }
+
+    /// The index after which the shard continues in the new generation.
+    pub fn find_last_kept_index(&self, shard_id: ShardId) -> Option<u64> {
+        let generation = LogGeneration::from_index(self.snapshot.state.index());
+        let slices = self.snapshot.slices.get(&shard_id)?;
+        Some(slices.iter().find(|slice| slice.position.index >= generation.first_index())?.previous.index)
     }
 
     pub fn is_complete(&self) -> bool {

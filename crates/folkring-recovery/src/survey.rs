@@ -20,11 +20,14 @@ const MAX_REPLICA_LAG: u64 = 1 << 14;
 
 pub(crate) type ReplicaStates = BTreeMap<NodeId, ReplicaState>;
 
+#[derive(Clone)]
 pub(crate) struct ShardExtent {
-    /// The position of the slowest replica that can continue from its own state.
+    /// The stable position of the slowest replica that can continue from its own state.
     pub start: Position,
+    /// The furthest stable position of a replica.
+    pub stable_end: Position,
     /// The position of the furthest replica.
-    pub applied_end: Position,
+    pub logged_end: Position,
     /// Likewise, with the entries that are kept from the machine logs.
     pub end: Position,
     /// The map version at `end`.
@@ -39,6 +42,7 @@ impl ShardExtent {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Survey {
     /// The newest that any replica or this sequencer knows.
     pub map: Arc<ClusterMap>,
@@ -153,15 +157,17 @@ impl Survey {
 
     fn find_extent(&self, shard_id: ShardId) -> Option<ShardExtent> {
         let states = self.states.iter().filter(|(replica, _)| self.is_replica_of(**replica, shard_id));
-        let positions = states.clone().map(|(_, state)| state.position);
-        let applied_end = positions.clone().max_by_key(|position| position.index)?;
+        let positions = states.clone().map(|(_, state)| state.stable_position);
+        let stable_end = positions.clone().max_by_key(|position| position.index)?;
+        let logged_end =
+            states.clone().map(|(_, state)| state.position).max_by_key(|position| position.index)?;
         let end = states.clone().map(|(_, state)| state.get_end()).max_by_key(|position| position.index)?;
-        let is_near = |position: &Position| position.revision.0 + MAX_REPLICA_LAG >= applied_end.revision.0;
+        let is_near = |position: &Position| position.revision.0 + MAX_REPLICA_LAG >= stable_end.revision.0;
         let start = positions.filter(is_near).min_by_key(|position| position.index)?;
         let map_version = states.clone().map(|(_, state)| state.map_version).max()?;
         let mut slots = self.map.collect_stored_slots(shard_id);
         states.flat_map(|(_, state)| state.slots.iter()).for_each(|slot| slots.insert(slot));
-        Some(ShardExtent { start, applied_end, end, map_version, slots })
+        Some(ShardExtent { start, stable_end, logged_end, end, map_version, slots })
     }
 
     pub fn find_last_generation(&self) -> LogGeneration {

@@ -5,9 +5,10 @@
 
 use std::collections::VecDeque;
 
-use folkring_shard_state::state::ShardState;
 use folkring_stream::{StreamEvent, Subscriber};
 use folkring_wire::batch::CommittedBatch;
+
+use crate::replica::Replica;
 
 /// Beyond this size, the remaining slices must still be in the sequencers' log when the copy ends.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
@@ -19,10 +20,18 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// Discards the slices, and subscribes to those after `state`.
-    pub fn restart_subscription(&mut self, subscriber: &mut Subscriber, state: &ShardState) {
+    /// Discards the slices, and subscribes to those that `replica` lacks.
+    pub fn restart_subscription(
+        &mut self,
+        subscriber: &mut Subscriber,
+        Replica { state, unapplied, .. }: &Replica,
+    ) {
         *self = Self::default();
-        subscriber.restart_at(Some(state.position()), Some((state.shard_id, state.slots().required.clone())));
+        let position = unapplied.get_subscribed_position(state);
+        subscriber.restart_at(
+            Some(position),
+            Some((state.shard_id, unapplied.list_required_slots(state, position))),
+        );
     }
 
     pub fn list_indexes(&self) -> impl Iterator<Item = u64> {

@@ -144,7 +144,7 @@ impl HintStore {
             self.start_job(context, replica.file_set, sequencer, |files| files.store_hints(hints));
             return false;
         }
-        replica.log_writer.append_position(&replica.state);
+        replica.request_sync();
         self.waiting_hints = Some((sequencer, hints));
         true
     }

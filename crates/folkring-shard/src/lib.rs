@@ -1,8 +1,7 @@
 //! A shard replica: it follows its slice of the log, makes it durable, validates legs and serves reads.
 //!
-//! Replicas have no leader and exchange nothing on the clearing path. Each applies a committed slice at
-//! once, syncs it in the background, and tells its machine log how far its disk reaches.
-//! They talk to each other only to
+//! Replicas have no leader and exchange nothing on the clearing path. Each syncs a committed slice in the background,
+//! tells its machine log how far its disk reaches, and applies the slice when it is stable. They talk to each other only to
 //! compare state hashes (`integrity`) and to copy state (`rebuild`, `slot_import`).
 
 mod archive;
@@ -11,6 +10,7 @@ mod copy;
 mod directory;
 mod disk_space;
 mod expiry;
+mod following;
 mod hints;
 mod history_jobs;
 mod history_task;
@@ -28,13 +28,11 @@ pub mod restore;
 mod retention;
 mod scrub;
 mod slot_import;
+mod unapplied;
 mod validator;
 
-use folkring_book::store::InvariantError;
 use folkring_role::{Context, DiskCompletion, DiskLane, NodeConfig, Pacer, RoleMachine};
-use folkring_stream::{GapPolicy, ReportRepeater, StreamEvent, Subscriber};
-use folkring_wire::batch::{CommittedBatch, Control};
-use folkring_wire::message::PROMPT_DELIVERY_DURATION;
+use folkring_stream::{GapPolicy, ReportRepeater, Subscriber};
 use folkring_wire::query::ShardReply;
 use folkring_wire::report::DurableReport;
 use folkring_wire::status::{FIRST_REVISION_GAUGE, RoleStatus};
@@ -104,7 +102,7 @@ pub struct Shard {
     history_jobs: HistoryJobs,
     log_recovery: RecoveryParticipant,
     hints: HintStore,
-    /// The replica has applied the end of the log at least once since it was opened or rebuilt.
+    /// The replica has reached the end of the log at least once since it was opened or rebuilt.
     has_caught_up: bool,
     /// The sequencers no longer have the next batch.
     is_log_truncated: bool,
@@ -133,7 +131,7 @@ impl Shard {
         directory.read_map()?.inspect(|map| context.update_map(map));
         let last_file_set = directory.find_last_file_set()?;
         let mut shard = Self {
-            log_recovery: RecoveryParticipant::open(&config.file_system, replica.state.position())?,
+            log_recovery: RecoveryParticipant::open(&config.file_system, replica.get_end())?,
             hints: HintStore::open(&config.file_system)?,
             directory,
             replica,
@@ -161,16 +159,14 @@ impl Shard {
         Ok(shard)
     }
 
+    /// The position after the last slice that the replica has received.
+    pub fn get_log_end(&self) -> folkring_wire::batch::Position {
+        self.replica.get_end()
+    }
+
     /// The applied log index and the hash that replicas compare.
     pub fn get_state_hash(&self) -> (u64, u64) {
         (self.replica.state.position().index, self.replica.state.compute_hash())
-    }
-
-    fn restart_subscription(&mut self) {
-        if !self.has_caught_up {
-            self.subscriber.mark_behind();
-        }
-        self.backlog.restart_subscription(&mut self.subscriber, &self.replica.state);
     }
 
     /// Returns why the replica is not at the end of the log with all of its slots.
@@ -189,85 +185,6 @@ impl Shard {
         } else {
             None
         }
-    }
-
-    fn follow_log(&mut self, context: &mut Context) -> Result<(), InvariantError> {
-        let (mut batch_count, mut transaction_count) = (0, 0);
-        self.apply_recovered_slices(context)?;
-        for batch in self.log_recovery.take_committed_suffix(context, self.replica.state.position()) {
-            self.apply_batch(context, batch)?;
-            self.restart_subscription();
-        }
-        while !self.replica.is_waiting_for_disk(&context.settings) && !self.log_recovery.is_paused(context) {
-            if batch_count + transaction_count > context.settings.shard_step_count / 2 {
-                context.request_poll(context.now);
-                break;
-            }
-            match self.backlog.take_event(&mut self.subscriber) {
-                Some(StreamEvent::Batch(batch))
-                    if self.log_recovery.is_abandoned(context, batch.position.index) =>
-                {
-                    self.subscriber.mark_behind();
-                    self.restart_subscription();
-                }
-                Some(StreamEvent::Batch(batch)) => transaction_count += self.apply_batch(context, batch)?,
-                Some(StreamEvent::Truncated) => self.is_log_truncated = true,
-                Some(StreamEvent::Started(_)) => unreachable!("the subscriber always has a position"),
-                None => {
-                    self.has_caught_up |=
-                        self.subscriber.is_current(context) && self.replica.state.slots().map_version > 0;
-                    break;
-                }
-            }
-            batch_count += 1;
-        }
-        if transaction_count > 0 {
-            context.add_to_counter("shard_transactions", transaction_count as u64);
-        }
-        self.importer.poll(context, &mut self.replica)?;
-        let upstream = self.subscriber.get_upstream(context);
-        let is_written_behind =
-            upstream.is_some_and(|source| context.map().is_machine_log_of(source, context.node_id));
-        let has_waiting_hints = self.hints.store_waiting_hints(context, &mut self.replica);
-        self.replica.log_writer.poll(context, self.replica.file_set, &self.replica.state, is_written_behind);
-        let revision = self.replica.state.revision();
-        let is_awaited = !is_written_behind
-            || has_waiting_hints
-            || self.required_revision > revision
-            || self.reader.is_waiting_after(revision);
-        if let Some(upstream) = upstream.filter(|_| is_awaited)
-            && self.delivery_request_pacer.try_acquire(context, PROMPT_DELIVERY_DURATION / 2)
-        {
-            context.send_message(upstream, Message::RequestPromptDelivery);
-        }
-        Ok(())
-    }
-
-    fn apply_batch(&mut self, context: &mut Context, batch: CommittedBatch) -> Result<usize, InvariantError> {
-        assert_eq!(batch.previous, self.replica.state.position(), "a slice must continue the applied log");
-        // A sequencer that still has the log has returned.
-        self.is_log_truncated = false;
-        let is_map = matches!(batch.control, Some(Control::Map(_)));
-        let previous_slots = is_map.then(|| self.replica.state.slots().required.clone());
-        let transaction_count = self.replica.state.apply_batch(&batch)?;
-        context.background_budget.observe_batch(context.now, &batch);
-        self.copy_server.budget.observe_batch(context.now, &batch);
-        self.importer.observe_batch(context, &mut self.replica, &batch);
-        if previous_slots.is_some_and(|slots| slots != self.replica.state.slots().required) {
-            self.restart_subscription();
-        }
-        if matches!(batch.control, Some(Control::CompareHashes)) {
-            self.integrity.publish_hash(context, &self.replica);
-        }
-        // Nothing waits for the machine to save the map, and a recovery of the sequencers' log needs each map that was reported
-        // as durable. The lane runs this job before the sync of the slice.
-        if let Some(Control::Map(map)) = &batch.control {
-            let (directory, map) = (self.directory.clone(), map.clone());
-            self.replica
-                .run_job(context, DiskLane::Log, move || JobOutcome::Finished(directory.write_map(&map)));
-        }
-        self.replica.log_writer.append_batch(context, batch);
-        Ok(transaction_count)
     }
 
     fn report_durability(&mut self, context: &mut Context) {

@@ -1,17 +1,16 @@
 //! All that a sequencer asks of a replica in order to recover a lost log, and the replica's side of it.
 //!
-//! One attempt pauses the replica, may read its slices, and resumes it. A replica that applied more of the lost log
+//! One attempt pauses the replica, may read its slices, and resumes it. A replica that logged more of the lost log
 //! after stating its position would hold transactions that the recovered log lacks. The pause expires by itself,
 //! because the sequencer may fail.
 //!
-//! The replica answers for its machine log too. It applies the entries that the machine log knows to be committed, and
+//! The replica answers for its machine log too. It logs the entries that the machine log knows to be committed, and
 //! passes on the others, which only the sequencer can classify.
 
 mod recovered_slices;
 
 use std::sync::Arc;
 
-use folkring_book::store::InvariantError;
 use folkring_role::{Context, DiskLane, NodeConfig};
 use folkring_storage::{FileSystem, Log, Result, read_atomic_file, write_atomic_file};
 use folkring_wire::batch::{CommittedBatch, Control, LogGeneration, Position, slice_batch};
@@ -27,7 +26,7 @@ pub(crate) use self::recovered_slices::LoadedPage;
 use self::recovered_slices::{PageCursor, RecoveredSlices};
 use crate::Shard;
 use crate::hints::read_hints;
-use crate::replica::{FileSetId, JobOutcome};
+use crate::replica::{FileSetId, JobOutcome, Replica};
 
 const GENERATION_NAME: &str = "log-generation";
 const ORIGINAL_DISK_NAME: &str = "original-disk";
@@ -55,7 +54,8 @@ pub fn mark_original_disk(config: &NodeConfig) -> Result<()> {
 
 pub(crate) struct RecoveryParticipant {
     has_original_disk: bool,
-    pub was_opened_empty: bool,
+    /// The replica started without data, or a rebuild has replaced slices that it had reported.
+    pub may_have_lost_slices: bool,
     /// The highest generation that an attempt has reserved, and the id of that attempt.
     reservation: (LogGeneration, u64),
     recovered_slices: RecoveredSlices,
@@ -74,7 +74,7 @@ impl RecoveryParticipant {
         let has_original_disk = file_system.list_files()?.iter().any(|name| name == ORIGINAL_DISK_NAME);
         Ok(Self {
             has_original_disk,
-            was_opened_empty: position.index == 0,
+            may_have_lost_slices: position.index == 0,
             reservation,
             recovered_slices: RecoveredSlices::open(file_system)?,
             is_reading: false,
@@ -126,17 +126,14 @@ impl RecoveryParticipant {
 }
 
 impl Shard {
-    /// Applies the stored slices of an earlier recovery while a pause asks for that, and deletes obsolete ones.
-    pub(crate) fn apply_recovered_slices(
-        &mut self,
-        context: &mut Context,
-    ) -> std::result::Result<(), InvariantError> {
+    /// Continues the log with the stored slices of an earlier recovery while a pause asks for that, and deletes obsolete ones.
+    pub(crate) fn receive_recovered_slices(&mut self, context: &mut Context) {
         self.log_recovery.recovered_slices.remove_obsolete_pages(context, &self.replica);
         while self.log_recovery.is_paused(context)
             && !self.replica.is_waiting_for_disk(&context.settings)
             && let Some(Pause { page_cursor, .. }) = &mut self.log_recovery.pause
         {
-            let Some(slice) = page_cursor.take_slice(self.replica.state.position()) else {
+            let Some(slice) = page_cursor.take_slice(&self.replica) else {
                 self.log_recovery.recovered_slices.start_load(context, &self.replica, page_cursor);
                 break;
             };
@@ -144,10 +141,10 @@ impl Shard {
             if let Some(Control::Map(map)) = &slice.control {
                 context.update_map(map);
             }
-            self.apply_batch(context, slice_batch(&slice, &self.replica.state.slots().required))?;
+            let slots = self.replica.unapplied.list_required_slots(&self.replica.state, slice.previous);
+            self.receive_slice(context, slice_batch(&slice, &slots));
             self.restart_subscription();
         }
-        Ok(())
     }
 
     pub(crate) fn handle_recovery_request(
@@ -181,11 +178,12 @@ impl Shard {
                     && self.rebuild.is_none()
                     && !self.integrity.is_quarantined() => {}
             RecoveryRequest::Pause { .. } | RecoveryRequest::ReadState { .. } => {
-                let (state, suffix) = (&self.replica.state, pause.suffix.clone());
+                let (replica, suffix) = (&self.replica, pause.suffix.clone());
                 if let Some(machine_log) =
                     context.map().find_machine_log(context.node_id).filter(|_| suffix.is_none())
                 {
-                    let (position, map_version) = (state.position(), state.slots().map_version);
+                    let (position, map_version) =
+                        (replica.get_end(), replica.unapplied.project_slots(&replica.state).map_version);
                     context
                         .send_message(machine_log, Message::ReadSuffix { attempt_id, position, map_version });
                 } else if let Some(state) =
@@ -239,7 +237,12 @@ impl Shard {
             RecoveryRequest::ReadMap { .. } => unreachable!("Node::handle_message answers ReadMap"),
             RecoveryRequest::Resume => pause.is_over = true,
             RecoveryRequest::ResumeIn { generation, last_index } => {
-                pause.limit = Some((generation, last_index))
+                let is_first = pause.limit.replace((generation, last_index)).is_none();
+                let is_abandoned =
+                    (last_index + 1..generation.first_index()).contains(&self.replica.get_end().index);
+                if is_first && is_abandoned && self.rebuild.is_none() {
+                    self.repeat_unapplied_slices();
+                }
             }
         }
     }
@@ -260,33 +263,49 @@ impl Shard {
         });
     }
 
-    /// Returns `None` while committed entries are being applied or synced.
+    /// Returns `None` while committed entries are being logged or synced.
     fn describe_durable_state(&mut self, suffix: Suffix) -> Option<ReplicaState> {
-        let (state, log_writer) = (&self.replica.state, &mut self.replica.log_writer);
-        let has_data = state.slots().map_version > 0
-            && state.slots().is_recoverable()
-            && !self.integrity.is_quarantined();
-        let is_applying =
+        let Replica { state, unapplied, log_writer, .. } = &self.replica;
+        let (position, slots, durable) =
+            (self.replica.get_end(), unapplied.project_slots(state), log_writer.durable);
+        let has_data = slots.map_version > 0 && slots.is_recoverable() && !self.integrity.is_quarantined();
+        let is_following =
             self.rebuild.is_none() && suffix.entries.iter().any(|entry| entry.unconfirmed_term.is_none());
-        if has_data && (is_applying || log_writer.durable.resume_index != state.position().index) {
-            log_writer.append_position(state);
+        let (stable_position, _) = unapplied.get_stable_mark(state);
+        let is_synced =
+            (durable.resume_index, durable.stable_index) == (position.index, stable_position.index);
+        if has_data && (is_following || !is_synced) {
+            self.replica.request_sync();
             return None;
         }
+        let (mut starts, horizons) = (state.term_starts.clone(), &state.metadata.horizons);
+        let (mut id_horizon, mut fill_horizon) = (horizons.id_time, horizons.fill_time);
+        for slice in unapplied.slices() {
+            match slice.control {
+                Some(Control::TermStart(term)) => starts.push((slice.position.index, term)),
+                Some(Control::IdHorizon(horizon)) => id_horizon = horizon,
+                Some(Control::FillHorizon(horizon)) => fill_horizon = fill_horizon.max(horizon),
+                _ => {}
+            }
+        }
+        let unapplied_positions = unapplied.slices().iter().map(|slice| slice.position);
         Some(ReplicaState {
-            position: state.position(),
-            recent_positions: state.recent_positions.iter().copied().collect(),
-            terms: CommittedTerms { starts: state.term_starts.clone(), last_index: state.position().index },
-            map_version: state.slots().map_version,
-            log_time: state.metadata.log_time,
-            id_horizon: state.metadata.horizons.id_time,
-            fill_horizon: state.metadata.horizons.fill_time,
-            slots: state.slots().required.clone(),
+            position,
+            stable_position,
+            recent_positions: state.recent_positions.iter().copied().chain(unapplied_positions).collect(),
+            terms: CommittedTerms { starts, last_index: position.index },
+            map_version: slots.map_version,
+            log_time: unapplied.get_end_time(state),
+            id_horizon,
+            fill_horizon,
+            slots: unapplied.list_all_required_slots(state),
             has_data,
-            has_lost_data: self.log_recovery.was_opened_empty && !self.has_caught_up || suffix.is_incomplete,
+            has_lost_data: self.log_recovery.may_have_lost_slices && !self.has_caught_up
+                || suffix.is_incomplete,
             // A replica that discards corrupt files continues in another file set.
             is_unused: self.log_recovery.has_original_disk
                 && self.replica.file_set == FileSetId::default()
-                && state.position().index == 0
+                && position.index == 0
                 && !self.integrity.is_quarantined(),
             has_original_disk: self.log_recovery.has_original_disk,
             reserved_generation: self.log_recovery.reservation.0,

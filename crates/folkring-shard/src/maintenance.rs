@@ -70,6 +70,8 @@ pub struct Maintenance {
     checkpoint_bytes: u64,
     checkpoint_revision: Revision,
     unsaved_history: Option<RecentHistory>,
+    /// The first record that a checkpoint of the current state would need, if it has been written.
+    pub replay_start: Option<LogPosition>,
     /// A rebuild is applying slices without logging them, so no restart can use this file set yet.
     pub has_no_log: bool,
     /// Makes the next checkpoint start at once and commit as soon as it is written.
@@ -116,6 +118,7 @@ impl Maintenance {
             pending_truncations: VecDeque::new(),
             checkpoint_bytes: 0,
             checkpoint_revision: durable.metadata.position.revision,
+            replay_start: None,
             has_no_log: false,
             unsaved_history: None,
             needs_immediate_checkpoint: false,

@@ -109,7 +109,7 @@ impl Shard {
         mut source: CopySource,
     ) -> Option<CopySource> {
         let (state, metadata) = (&self.replica.state, &mut source.metadata);
-        // The copy must contain everything that this replica has reported as durable.
+        // The peer may be unable to apply more until this replica has synced it, so the copy can lack unapplied slices.
         let min_index = state.position().index + u64::from(!self.integrity.is_quarantined());
         if metadata.position.index < min_index.max(1) {
             return None;
@@ -138,7 +138,7 @@ impl Shard {
         if let Some(replica) = &rebuild.replica
             && self.backlog.list_indexes().any(|index| self.log_recovery.is_abandoned(context, index))
         {
-            self.backlog.restart_subscription(&mut self.subscriber, &replica.state);
+            self.backlog.restart_subscription(&mut self.subscriber, replica);
         }
         rebuild.poll(context, &self.directory, &mut self.subscriber, &mut self.backlog);
         if rebuild
@@ -150,7 +150,7 @@ impl Shard {
             (self.integrity, self.importer) = Default::default();
             self.history_jobs.restart_passes();
             (self.is_log_truncated, self.has_caught_up) = (true, false);
-            self.log_recovery.was_opened_empty = true;
+            self.log_recovery.may_have_lost_slices = true;
         }
         match rebuild.stage {
             RebuildStage::Failed if !rebuild.is_activating_empty_file_set() => {
@@ -160,7 +160,12 @@ impl Shard {
             }
             RebuildStage::Active => {
                 context.count_event("shard_rebuilds");
-                self.replica = *rebuild.replica.expect("an active file set exists");
+                let replaced = std::mem::replace(
+                    &mut self.replica,
+                    *rebuild.replica.expect("an active file set exists"),
+                );
+                self.log_recovery.may_have_lost_slices |=
+                    self.replica.get_end().index < replaced.get_end().index;
                 (self.integrity, self.importer) = (Default::default(), rebuild.importer);
                 self.history_jobs.restart_passes();
                 (self.is_log_truncated, self.has_inactive_file_sets) = (false, true);

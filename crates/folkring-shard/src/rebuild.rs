@@ -185,7 +185,7 @@ impl Rebuild {
             step_count += 1 + replica.state.apply_batch(&batch)?;
             self.importer.observe_batch(context, replica, &batch);
             if previous_slots != replica.state.slots().required {
-                backlog.restart_subscription(subscriber, &replica.state);
+                backlog.restart_subscription(subscriber, replica);
             }
         }
 
@@ -200,7 +200,12 @@ impl Rebuild {
         let mut needed_slots = slots.owned.clone();
         needed_slots.insert_common(&self.initial_slots, &slots.required);
         if needed_slots.is_subset(&slots.held) {
-            replica.log_writer = LogWriter::new(replica.log_writer.log.clone(), position);
+            replica.log_writer = LogWriter::new(
+                replica.log_writer.log.clone(),
+                &replica.state,
+                &replica.unapplied,
+                Default::default(),
+            );
             (replica.maintenance.has_no_log, replica.maintenance.needs_immediate_checkpoint) = (false, true);
             self.stage = RebuildStage::Checkpointing;
         }

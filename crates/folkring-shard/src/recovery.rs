@@ -19,10 +19,11 @@ use folkring_wire::{Settings, ShardId};
 
 use crate::directory::Directory;
 use crate::integrity::read_quarantine_reason;
-use crate::log_writer::LogWriter;
+use crate::log_writer::{LogWriter, decode_record};
 use crate::maintenance::Maintenance;
 use crate::replica::{FileSetId, Replica};
 use crate::retention::Retention;
+use crate::unapplied::{StableMark, UnappliedSlices};
 
 const LOG_NAME: &str = "slices";
 
@@ -79,17 +80,20 @@ pub fn open_history(
     open_store(file_system, &summary.manifest, options)
 }
 
-fn decode_batch(record: LogRecord) -> Result<CommittedBatch> {
-    postcard::from_bytes(&record.payload)
-        .map_err(|_| StorageError::new_corrupt(LOG_NAME, 0, "a record does not decode"))
+fn decode_batch(record: &LogRecord) -> Result<(CommittedBatch, Option<StableMark>)> {
+    decode_record(&record.payload)
+        .ok_or_else(|| StorageError::new_corrupt(LOG_NAME, 0, "a record does not decode"))
 }
 
+/// Also sets `mark` to the newest one up to that batch.
 fn read_batch_after(
     records: impl Iterator<Item = Result<LogRecord>>,
     position: Position,
+    mark: &mut StableMark,
 ) -> Result<Option<CommittedBatch>> {
     for record in records {
-        let batch = decode_batch(record?)?;
+        let (batch, record_mark) = decode_batch(&record?)?;
+        *mark = record_mark.unwrap_or(*mark);
         if batch.previous.index > position.index {
             return Err(StorageError::new_corrupt(
                 LOG_NAME,
@@ -103,7 +107,7 @@ fn read_batch_after(
     Ok(None)
 }
 
-/// Continues from a checkpoint's contents, and replays the log after it.
+/// Continues from a checkpoint's contents, and replays the part of the log after it that was known to be stable.
 pub fn open_replica(
     settings: &Settings,
     shard_id: ShardId,
@@ -115,17 +119,19 @@ pub fn open_replica(
     let options = LogOptions { maximum_segment_bytes: settings.shard_segment_bytes, ..LogOptions::default() };
     let log = Log::open(&file_system, LOG_NAME, options)?;
     let start = summary.metadata.position;
-    let last_index =
-        log.read_last_record()?.map(decode_batch).transpose()?.map_or(0, |batch| batch.position.index);
+    let last_record = log.read_last_record()?.as_ref().map(decode_batch).transpose()?;
+    let (last_index, mut mark) =
+        (last_record.map_or(0, |(batch, _)| batch.position.index), StableMark::default());
     // A log that has lost its newest segments uses their numbers again. The checkpoint's position is then beyond its end,
     // or after records that continue the checkpoint.
     summary.log_position = summary.log_position.min(log.get_end_position());
     let mut records = log.read_from(summary.log_position);
-    let mut first_batch = read_batch_after(&mut records, start);
+    let mut first_batch = read_batch_after(&mut records, start, &mut mark);
     if last_index > start.index && !matches!(first_batch, Ok(Some(_))) {
         summary.log_position = LogPosition::default();
         records = log.read_from(summary.log_position);
-        first_batch = read_batch_after(&mut records, start);
+        mark = StableMark::default();
+        first_batch = read_batch_after(&mut records, start, &mut mark);
     }
     // Opening the history deletes the runs outside the manifest, so a lost checkpoint is detected first.
     let mut next_batch = first_batch?;
@@ -136,6 +142,7 @@ pub fn open_replica(
     }
     let history = open_history(settings, &file_system, &summary)?;
     let maintenance = Maintenance::new(file_set, file_system, log.clone(), &summary);
+    let replay_start = summary.log_position;
     offers.expire_before(summary.oldest_revision);
     let mut state = ShardState::new(shard_id, summary.metadata, offers, history, summary.ledger);
     state.copied_revisions = summary.copied_revisions;
@@ -145,8 +152,20 @@ pub fn open_replica(
     }
     let mut retention = Retention::default();
     retention.collect_during_replay(settings, &mut state);
-    let mut can_flush = true;
-    while let Some(batch) = next_batch {
+    let (mut can_flush, mut unapplied) = (true, UnappliedSlices::default());
+    loop {
+        if let Some(batch) = next_batch.take() {
+            unapplied.append_slice(&state, batch);
+        }
+        let Some(batch) = unapplied.take_slice_up_to(&state, mark) else {
+            next_batch = read_batch_after(&mut records, unapplied.get_end(&state), &mut mark)?;
+            if next_batch.is_none()
+                && (unapplied.slices().is_empty() || mark.0.index <= state.position().index)
+            {
+                break;
+            }
+            continue;
+        };
         if let Some((_, hashes)) = saved_hashes.take_if(|(index, _)| *index < batch.position.index) {
             state.ledger.hashes = hashes;
         }
@@ -162,14 +181,13 @@ pub fn open_replica(
                 result => result?,
             }
         }
-        next_batch = read_batch_after(&mut records, batch.position)?;
     }
     state.is_history_stored = false;
     if let Some((_, hashes)) = saved_hashes {
         state.ledger.hashes = hashes;
     }
-    let log_writer = LogWriter::new(log, state.position());
-    Ok(Replica { file_set, state, retention, log_writer, maintenance })
+    let log_writer = LogWriter::new(log, &state, &unapplied, replay_start);
+    Ok(Replica { file_set, state, unapplied, retention, log_writer, maintenance })
 }
 
 /// Flushes on the calling thread.

@@ -3,6 +3,7 @@
 use folkring_role::{Context, DiskLane};
 use folkring_shard_state::state::ShardState;
 use folkring_storage::Result;
+use folkring_wire::batch::Position;
 use folkring_wire::{Message, NodeId, Settings};
 
 use crate::copy::CopyReply;
@@ -12,6 +13,7 @@ use crate::history_jobs::HistoryOutcome;
 use crate::log_writer::LogWriter;
 use crate::maintenance::{Maintenance, MaintenanceOutcome};
 use crate::retention::Retention;
+use crate::unapplied::UnappliedSlices;
 
 /// The replica accepts no more data while this many memtables wait for a flush.
 const MAX_MEMTABLE_COUNT: usize = 8;
@@ -58,6 +60,7 @@ impl FileSetId {
 pub struct Replica {
     pub file_set: FileSetId,
     pub state: ShardState,
+    pub unapplied: UnappliedSlices,
     pub retention: Retention,
     pub log_writer: LogWriter,
     pub maintenance: Maintenance,
@@ -73,6 +76,16 @@ impl Replica {
         self.file_set.run_job(context, lane, job);
     }
 
+    /// The position after the last slice that the replica has received.
+    pub fn get_end(&self) -> Position {
+        self.unapplied.get_end(&self.state)
+    }
+
+    /// Makes the next poll sync all that a restart needs to find the same end and the same stable position.
+    pub fn request_sync(&mut self) {
+        self.log_writer.append_position(&self.state, &self.unapplied);
+    }
+
     /// Whether memory holds as much unwritten data as it may.
     pub fn is_waiting_for_disk(&self, settings: &Settings) -> bool {
         self.log_writer.pending_bytes > settings.shard_unsynced_bytes
@@ -83,11 +96,12 @@ impl Replica {
         if self.log_writer.has_backlog() {
             self.maintenance.yield_to_log(context, &self.state);
         }
+        self.maintenance.replay_start = self.log_writer.find_replay_start(&self.state);
         self.maintenance.poll(context, &mut self.state);
-        self.maintenance.save_recent_history(context, self.log_writer.durable.resume_index);
+        self.maintenance.save_recent_history(context, self.log_writer.durable.stable_index);
         // A restart continues at the checkpoint, and a gap in the log before it could hide any transaction.
         if self.maintenance.get_checkpoint_index() == Some(self.state.position().index) {
-            self.log_writer.append_position(&self.state);
+            self.request_sync();
         }
         self.retention.poll(context, &mut self.state, self.maintenance.get_pinned_revision());
     }

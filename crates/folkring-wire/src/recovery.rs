@@ -66,8 +66,8 @@ pub const MIN_PAGE_BYTES: usize = 4 << 10;
 /// Every request can be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryRequest {
-    /// Stops applying the log, and gives `Paused` once the position is durable. A replica that has stored the pages of
-    /// `generation` first applies them.
+    /// Stops following the log, and gives `Paused` once the position is durable. A replica that has stored the pages of
+    /// `generation` first logs them.
     Pause { generation: LogGeneration },
     /// Gives `State` whenever `Pause` gives `Paused`.
     ReadState { map_version: u64 },
@@ -79,7 +79,7 @@ pub enum RecoveryRequest {
     Reserve { generation: LogGeneration },
     /// Durably stores a page of the slices that lead to the start of the reserved `generation`, and gives `Reserved`.
     StorePage { generation: LogGeneration, page_index: usize, slices: Vec<CommittedBatch> },
-    /// Applies the log again.
+    /// Follows the log again.
     Resume,
     /// Likewise, but of the generations before `generation` only up to `last_index`.
     ResumeIn { generation: LogGeneration, last_index: u64 },
@@ -145,7 +145,10 @@ pub struct ReplicaSummary {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaState {
+    /// The end of the replica's own log.
     pub position: Position,
+    /// The replica applies the log up to here. A recovery can replace the later slices.
+    pub stable_position: Position,
     /// Earlier committed positions, possibly with gaps.
     pub recent_positions: Vec<Position>,
     /// Up to `position`. Empty until the first election under storage format 4.
@@ -154,7 +157,7 @@ pub struct ReplicaState {
     pub log_time: UnixMillis,
     pub id_horizon: UnixMillis,
     pub fill_horizon: UnixMillis,
-    /// The slots that the replica subscribes to at `position`.
+    /// The slots that the replica subscribes to from its applied position to `position`.
     pub slots: SlotSet,
     /// The disk reproduces every owned slot at `position`.
     pub has_data: bool,
@@ -236,9 +239,15 @@ pub struct LogExcerpt {
 }
 
 impl LogExcerpt {
+    /// Removes the slices after `index`, which the start of a generation has replaced. Fails if the excerpt lacks `index`.
+    fn try_rewind(&mut self, index: u64) -> bool {
+        while self.slices.pop_if(|last| last.position.index > index).is_some() {}
+        (self.after_index..=self.last_index).contains(&index)
+    }
+
     /// After a gap, the excerpt starts again.
     pub fn append_batch(&mut self, filter: &ExcerptFilter, batch: &CommittedBatch) {
-        if batch.previous.index != self.last_index {
+        if !self.try_rewind(batch.previous.index) {
             *self = Self {
                 after_index: batch.previous.index,
                 after_revision: batch.previous.revision,
@@ -258,7 +267,7 @@ impl LogExcerpt {
 
     /// Has the effect of [`Self::append_batch`] for each batch from which `page` was built.
     pub fn append_page(&mut self, page: Self) {
-        if page.after_index == self.last_index {
+        if page.last_index > 0 && self.try_rewind(page.after_index) {
             (self.last_index, self.last_revision) = (page.last_index, page.last_revision);
             self.slices.extend(page.slices);
         } else if page.last_index > 0 {

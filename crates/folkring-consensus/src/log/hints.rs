@@ -34,7 +34,8 @@ impl EntryLog {
         let Some(mut reader) = first_index.and_then(|index| self.create_reader(index)) else { return false };
         let retained = self.slices.clone();
         context.run_disk_job(DiskLane::Read, move || -> Result<_> {
-            let mut hints = extend_slices(&retained, &after_indexes, &mut reader, end_index, MAX_READ_BYTES)?;
+            let mut hints = extend_slices(&retained, &after_indexes, &mut reader, end_index, MAX_READ_BYTES)?
+                .unwrap_or_default();
             // The retained slices can exceed both limits.
             let mut byte_count = 0;
             hints.retain(|_, slices| {

@@ -2,15 +2,18 @@
 //!
 //! The log covers `revision_retention` and what any replica still needs, each within a byte budget. A replica
 //! that falls outside the budget copies a peer's checkpoint. A shard whose *majority* falls outside it has no
-//! such peer, so its slices move into the checkpoint. They are small, because the shard is fenced.
+//! such peer, so its slices move into the checkpoint. They are small, because the shard is fenced. Unstable
+//! entries always stay, because no replica applies them, so a copy of a peer ends before them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use folkring_book::Revision;
 use folkring_role::{Context, DiskLane, Pacer};
 use folkring_storage::{LogPosition, Result, write_atomic_file};
 use folkring_wire::batch::{Control, slice_batch};
 use folkring_wire::codec::encode_value;
+use folkring_wire::order::Order;
 use folkring_wire::sequencer::snapshot::{RetainedSlices, Snapshot};
 use folkring_wire::{ClusterMap, Instant, ShardId};
 use serde::{Deserialize, Serialize};
@@ -43,12 +46,17 @@ pub enum RetentionCompletion {
 pub(super) struct Retention {
     is_job_running: bool,
     pacer: Pacer,
+    stable_revision: Revision,
     next_checkpoint_at: Instant,
     /// While the disk is nearly full: the size of the log when that began. The log does not grow beyond it.
     max_bytes_on_full_disk: Option<u64>,
 }
 
 impl EntryLog {
+    pub(crate) fn allow_truncation(&mut self, stable_revision: Revision) {
+        self.retention.stable_revision = stable_revision;
+    }
+
     pub fn is_disk_nearly_full(&self) -> bool {
         self.retention.max_bytes_on_full_disk.is_some()
     }
@@ -107,6 +115,7 @@ impl EntryLog {
             let is_expired = point.applied_at + settings.revision_retention() <= context.now;
             let is_needed = point.state.index() > resume_index && later_bytes < settings.replica_log_bytes;
             point.state.index() <= self.durable_commit_index
+                && point.state.position.revision <= self.retention.stable_revision
                 && (later_bytes > max_bytes || (is_expired && !is_needed))
         });
         let point = self.index_points.get(point_count.checked_sub(1)?)?;
@@ -128,11 +137,10 @@ impl EntryLog {
         };
         let (vote, slices, file_system) = (self.vote, self.slices.clone(), self.file_system.clone());
         self.start_job(context, move || {
-            let slices =
-                Arc::new(extend_slices(&slices, &resume_indexes, &mut reader, end_index, usize::MAX)?);
-            if reader.state.index() < end_index {
+            let slices = extend_slices(&slices, &resume_indexes, &mut reader, end_index, usize::MAX)?;
+            let Some(slices) = slices.filter(|_| reader.state.index() >= end_index).map(Arc::new) else {
                 return Ok(RetentionCompletion::Checkpointed(None));
-            }
+            };
             let checkpoint = Checkpoint { vote, snapshot: Snapshot { state: point.state, slices }, position };
             let contents = encode_value(&checkpoint);
             if contents.len() > MAX_CHECKPOINT_BYTES {
@@ -174,14 +182,14 @@ impl EntryLog {
 }
 
 /// Returns the slices from each shard's resume index to `end_index`. They end earlier at an entry that is corrupt or not yet
-/// on disk, or after `max_bytes` of new transactions.
+/// on disk, or after `max_bytes` of new transactions. Returns `None` if they would include an order.
 pub(super) fn extend_slices(
     previous: &RetainedSlices,
     resume_indexes: &BTreeMap<ShardId, u64>,
     reader: &mut EntryReader,
     end_index: u64,
     max_bytes: usize,
-) -> Result<RetainedSlices> {
+) -> Result<Option<RetainedSlices>> {
     let mut retained = previous.clone();
     retained.retain(|shard_id, slices| {
         slices
@@ -195,6 +203,9 @@ pub(super) fn extend_slices(
     let mut byte_count = 0;
     while reader.state.index() < end_index && byte_count < max_bytes {
         let Some((_, mut batch)) = reader.read_entry()? else { break };
+        if !resume_indexes.is_empty() && Order::is_order(&batch.transactions) {
+            return Ok(None);
+        }
         batch.control.take_if(|control| *control == Control::CompareHashes);
         batch.remove_dependencies();
         for ((&shard_id, &resume_index), slots) in resume_indexes.iter().zip(&slot_sets) {
@@ -210,5 +221,5 @@ pub(super) fn extend_slices(
             slot_sets = list_slot_sets(map);
         }
     }
-    Ok(retained)
+    Ok(Some(retained))
 }

@@ -4,6 +4,7 @@ use folkring_book::{Refusal, Revision};
 use folkring_keys::{Verdict, resolve_verdicts};
 use folkring_test_support::candidates::{encode_cancel, encode_post};
 use folkring_wire::certification::VerdictBatch;
+use folkring_wire::hints::{HintMessage, HintRange};
 use folkring_wire::report::DurableReport;
 use folkring_wire::stream::{FetchReply, FetchRequest};
 use folkring_wire::{Message, NodeId, Settings, ShardId};
@@ -150,7 +151,15 @@ fn slices_of_a_fenced_shard_survive_truncation_restart_and_snapshot() {
         Settings { revision_retention_ms: 500, replica_log_bytes: 4 << 10, ..build_settings() },
     );
     (0..3).for_each(|_| drop(group.post_offer(0, 0)));
-    run_without_first_shard(&mut group, 400);
+    run_without_first_shard(&mut group, 200);
+    // A replica that copies a peer continues from a stable position.
+    assert!(matches!(group.fetch_log(0, FetchRequest::AfterRevision(Revision(1))), FetchReply::Batches(_)));
+    let last = group.get_consensus(0).applied().position;
+    for witness in group.map.shards[1].replicas {
+        let ranges = vec![HintRange { shard_id: ShardId(0), after_index: 0, last }];
+        group.get_node(0).handle_message(witness, Message::Hint(HintMessage::Held(ranges)));
+    }
+    run_without_first_shard(&mut group, 200);
     group.restart_member(1);
     group.run_until(2_000, |group| group.is_healthy());
     group.erase_member(2);
@@ -169,4 +178,28 @@ fn slices_of_a_fenced_shard_survive_truncation_restart_and_snapshot() {
             .collect();
         assert_eq!(revisions, [1, 2, 3]);
     }
+}
+
+/// The first revision of a restore epoch stands for the last writes of the previous release.
+#[test]
+fn upgraded_leader_certifies_nothing_until_the_earlier_log_is_stable() {
+    let mut group = Group::start(3, build_settings());
+    let map = std::sync::Arc::make_mut(&mut group.map);
+    (map.epoch, map.extension.has_stable_prefix) = (1, false);
+    group.packets.clear();
+    for index in 0..3 {
+        group.members[index].disk = folkring_storage::MemoryFileSystem::new(0);
+        group.start_member(index, true);
+    }
+    group.run_for(1_000);
+    let start_revision = group.get_revision(0);
+    group.post_offer(0, 0);
+    assert!(!group.get_consensus(0).applied().map.extension.has_stable_prefix);
+    assert_eq!(group.get_revision(0), start_revision);
+
+    let replicas: Vec<NodeId> = group.map.shards.iter().flat_map(|shard| shard.replicas).collect();
+    group.report_durable(0, &replicas);
+    group.run_until(100, |group| group.get_consensus(0).applied().map.extension.has_stable_prefix);
+    group.post_offer(0, 0);
+    assert_eq!(group.get_revision(0), start_revision.next());
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use folkring_book::Revision;
 use folkring_protocol::Node;
 use folkring_role::*;
 use folkring_storage::{MemoryFileSystem, MemoryObjectStore};
@@ -32,6 +33,10 @@ pub struct Cluster {
     pub log: Vec<CommittedBatch>,
     /// Batches up to this index cannot be fetched.
     pub truncated_index: u64,
+    /// Nor can those after this index.
+    pub max_fetched_index: u64,
+    /// No later revision is announced as stable.
+    pub max_stable_revision: Revision,
     pub disks: BTreeMap<NodeId, Arc<MemoryFileSystem>>,
     /// For the replicas that start from now on.
     pub archive: Option<Arc<MemoryObjectStore>>,
@@ -73,6 +78,8 @@ impl Cluster {
             generator: Generator::new(seed),
             log: Vec::new(),
             truncated_index: 0,
+            max_fetched_index: u64::MAX,
+            max_stable_revision: Revision(u64::MAX),
             disks: replicas.map(|replica| (replica, Arc::new(MemoryFileSystem::new(seed)))).collect(),
             archive: None,
             processes: BTreeMap::new(),
@@ -221,6 +228,7 @@ impl Cluster {
         self.generator.log_time += STEP_MS;
         for (&relay, (publisher, context)) in &mut self.publishers {
             context.now = Instant(self.now_ms * 1000);
+            publisher.stable_revision = self.generator.position.revision.min(self.max_stable_revision);
             publisher.request_heartbeat();
             publisher.poll(context);
             for action in context.drain_actions() {
@@ -279,6 +287,7 @@ impl Cluster {
                         FetchReply::Batches(
                             self.log[index as usize..]
                                 .iter()
+                                .take_while(|batch| batch.position.index <= self.max_fetched_index)
                                 .map(|batch| slice_batch(batch, &slots))
                                 .collect(),
                         )

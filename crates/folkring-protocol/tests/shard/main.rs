@@ -13,5 +13,6 @@ mod restored_horizon;
 mod retention;
 mod scrub;
 mod time_floors;
+mod unstable_slices;
 mod verification;
 mod write_volume;

@@ -24,7 +24,7 @@ impl Cluster {
         self.start_replica(replica);
         let node = &mut self.processes.get_mut(&replica).unwrap().node;
         let (shard, context) = node.as_role::<folkring_shard::Shard>().unwrap();
-        assert!(shard.get_state_hash().0 >= resume_index);
+        assert!(shard.get_log_end().index >= resume_index);
         assert!(!context.counters().contains_key("shard_corrupt_at_start"));
     }
 }

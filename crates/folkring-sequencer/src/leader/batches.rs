@@ -149,8 +149,6 @@ impl Leader {
         content: &Content,
     ) -> CertifiedBatch {
         self.advance_log_time(context, consensus);
-        self.certifier.can_copy_dependencies =
-            self.dependencies.can_copy(self.durability.durability().stable_revision);
         let own_refusals = self.find_own_refusal(context, consensus).map(|own| {
             Vec::from_iter(self.durability.refusals().iter().map(|refusal| match refusal {
                 Some(Refusal::Unavailable) => *refusal,
@@ -165,8 +163,9 @@ impl Leader {
             fill_horizon: self.horizons.fill.time,
             slot_owners: &consensus.applied().map.slot_owners,
             shard_refusals: own_refusals.as_deref().unwrap_or(self.durability.refusals()),
-            durability: matches!(content, Content::Candidates(_)).then(|| self.durability.durability()),
-            trusts_validations: is_proven && !self.clock.is_change_pending,
+            trusts_validations: is_proven
+                && !self.clock.is_change_pending
+                && consensus.applied().map.extension.has_stable_prefix,
         };
         if !conditions.trusts_validations {
             context.count_event("sequencer_unproven_validations");

@@ -80,9 +80,11 @@ impl DurabilityTracker {
         self.next_map = None;
         self.has_storage_relays = state.map.list_nodes(Role::STORAGE_RELAY).next().is_some();
         self.reports.retain(|replica, _| state.map.nodes.contains_key(replica));
+        // A shard that a later map adds has no transaction yet. Its replicas can start only when that map is stable.
+        let last_touched = if self.fence_timers.is_empty() { revision } else { Revision(0) };
         self.fence_timers.resize(
             shard_count,
-            FenceTimer { last_touched: revision, awaited: revision, awaited_since: context.now },
+            FenceTimer { last_touched, awaited: last_touched, awaited_since: context.now },
         );
         let previous_map = std::mem::replace(&mut self.map, state.map.clone());
         for (owner, _) in

@@ -11,7 +11,7 @@ use folkring_controller::{Controller, Observations};
 use folkring_role::{Context, DiskLane, Pacer};
 use folkring_wire::admin::AdminCommand;
 use folkring_wire::batch::Control;
-use folkring_wire::sequencer::entry::EntryHeader;
+use folkring_wire::sequencer::entry::{AppliedState, EntryHeader};
 use folkring_wire::{ClusterMap, Instant, Message, NodeId};
 
 use super::Leader;
@@ -83,7 +83,9 @@ impl Leader {
             return;
         }
         self.send_due_replies(context);
-        let header = if !self.maintenance.commands.is_empty() {
+        let header = if let Some(map) = self.start_stable_prefix(consensus.applied()) {
+            Some(build_map_header(map))
+        } else if !self.maintenance.commands.is_empty() {
             Some(self.execute_commands(context, &consensus.applied().map))
         } else if is_check_due {
             self.start_controller_run(context, consensus);
@@ -94,6 +96,17 @@ impl Leader {
         if let Some(header) = header.filter(|_| consensus.can_propose()) {
             self.maintenance.change_index = self.propose_entry(context, consensus, header);
         }
+    }
+
+    /// Storage format 4 and earlier applied and acknowledged unstable transactions, so a recovery must keep all of those.
+    /// Returns the map that ends this rule, once they are stable. No transaction is certified before it.
+    fn start_stable_prefix(&self, state: &AppliedState) -> Option<ClusterMap> {
+        let is_log_stable = self.durability.durability().stable_revision >= state.position.revision;
+        (!state.map.extension.has_stable_prefix && is_log_stable).then(|| {
+            let mut map = ClusterMap::clone(&state.map);
+            map.extension.has_stable_prefix = true;
+            map
+        })
     }
 
     fn send_due_replies(&mut self, context: &mut Context) {

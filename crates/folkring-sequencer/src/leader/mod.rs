@@ -1,7 +1,6 @@
 //! The work of a leader that has committed an entry of its term, and so knows the whole committed log.
 
 mod batches;
-mod dependencies;
 mod duplicates;
 pub(crate) mod durability;
 mod hints;
@@ -20,7 +19,7 @@ use folkring_controller::health::HealthTable;
 use folkring_flow::{CreditController, ReplicaLagMeter};
 use folkring_role::Context;
 use folkring_role::pacing::{TickBarrier, TickController};
-use folkring_wire::batch::{Control, EntryExcerpt};
+use folkring_wire::batch::Control;
 use folkring_wire::credit::Demand;
 use folkring_wire::map::LogSource;
 use folkring_wire::order::{BodyHeader, BodyKeys};
@@ -28,7 +27,6 @@ use folkring_wire::sequencer::entry::EntryHeader;
 use folkring_wire::{ClusterMap, Message, NodeId, Role};
 
 use self::batches::Content;
-use self::dependencies::DependencyCopier;
 use self::duplicates::DuplicateFilter;
 use self::durability::DurabilityTracker;
 use self::hints::HintWriter;
@@ -44,7 +42,6 @@ pub(crate) struct Leader {
     pub durability: DurabilityTracker,
     pub hints: HintWriter,
     certifier: Certifier,
-    dependencies: DependencyCopier,
     duplicates: DuplicateFilter,
     verdicts: VerdictQueue,
     maintenance: Maintenance,
@@ -77,9 +74,6 @@ impl Leader {
             }
         }
         certifier.start_at(state.position.revision);
-        if !state.map.slot_moves.is_empty() {
-            certifier.move_start_revision = state.position.revision;
-        }
         certifier.time_floors = state.map.extension.time_floors.clone();
         let mut durability = DurabilityTracker::default();
         durability.update_map(context, state);
@@ -90,7 +84,6 @@ impl Leader {
             durability,
             hints: HintWriter::default(),
             certifier,
-            dependencies: DependencyCopier::new(state.position.revision),
             duplicates: DuplicateFilter::default(),
             verdicts: VerdictQueue::default(),
             maintenance: Maintenance::default(),
@@ -159,9 +152,13 @@ impl Leader {
         demand: Demand,
     ) {
         let state = consensus.applied();
+        // A replica applies only stable entries, so a shard without a majority must not make the others count as slow.
+        let stable_revision = self.durability.durability().stable_revision;
         let get_progress = |replica| {
             let report = self.durability.reports().get(&replica);
-            report.map(|report| (report.applied_revision, report.durable_revision)).unwrap_or_default()
+            report
+                .map(|report| (report.applied_revision, report.durable_revision.min(stable_revision)))
+                .unwrap_or_default()
         };
         let shards =
             state.map.list_shards().map(|shard_id| state.map.get_replicas(shard_id).map(get_progress));
@@ -184,14 +181,12 @@ impl Leader {
         consensus: &mut Consensus,
         header: EntryHeader,
     ) -> u64 {
-        // An entry has one control, which its transactions may need for their dependencies. An order has none.
-        if header.control.is_some()
-            && (self.next_entry.has_bodies() || !self.certifier.unstable_versions.is_empty())
-        {
+        // An order has no control.
+        if header.control.is_some() && self.next_entry.has_bodies() {
             self.propose_entry(context, consensus, EntryHeader::default());
         }
         self.advance_log_time(context, consensus);
-        let mut header = EntryHeader {
+        let header = EntryHeader {
             revision: self.certifier.revision(),
             log_time: self.clock.get_log_time(),
             ..header
@@ -207,25 +202,8 @@ impl Leader {
         if let Some(Control::Map(map)) = &header.control {
             assert_eq!(map.version, state.map.version + 1, "a proposed map must follow the committed map");
             self.newest_map = (consensus.log().get_last_index() + 1, map.clone());
-            if !map.slot_moves.is_empty() {
-                self.certifier.move_start_revision = header.revision;
-            }
         }
-        let (is_order, transactions) = (self.next_entry.has_bodies(), self.next_entry.take_payload());
-        let (index, versions) =
-            (consensus.log().get_last_index() + 1, std::mem::take(&mut self.certifier.unstable_versions));
-        let entry = EntryExcerpt {
-            index,
-            revision: header.revision,
-            log_time: header.log_time,
-            transactions: if is_order { Default::default() } else { transactions.clone() },
-        };
-        if let Some(copies) =
-            self.dependencies.append_entry(entry, versions, self.durability.durability().stable_revision)
-        {
-            context.count_event("sequencer_entries_with_dependencies");
-            header.control = Some(copies);
-        }
+        let (index, transactions) = (consensus.log().get_last_index() + 1, self.next_entry.take_payload());
         context.count_event("sequencer_entries");
         self.verdicts.record_proposal(context, index);
         consensus.propose_entry(context, header, transactions)

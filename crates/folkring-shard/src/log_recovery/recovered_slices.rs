@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use folkring_role::{Context, DiskLane};
 use folkring_storage::{FileSystem, Result, read_atomic_file, write_atomic_file};
-use folkring_wire::batch::{CommittedBatch, LogGeneration, Position};
+use folkring_wire::batch::{CommittedBatch, LogGeneration};
 use folkring_wire::codec::{decode_value, encode_value};
 
 use crate::replica::{JobOutcome, Replica};
@@ -40,18 +40,24 @@ impl PageCursor {
         Self { next_page: (generation, 0), slices: None }
     }
 
-    /// The next loaded slice that continues `position`. None does if the replica has transactions that the recovery
-    /// abandoned, or lacks earlier ones.
-    pub fn take_slice(&mut self, position: Position) -> Option<CommittedBatch> {
+    /// The next loaded slice that continues the log of `replica`, or replaces its unstable end. None does if the replica has
+    /// stable transactions that the recovery abandoned, or lacks earlier ones.
+    pub fn take_slice(&mut self, replica: &Replica) -> Option<CommittedBatch> {
+        let (stable_index, end) =
+            (replica.unapplied.get_stable_mark(&replica.state).0.index, replica.get_end());
         let is_next = |slice: &CommittedBatch| {
-            let covers_position = (slice.previous.index + 1..slice.position.index).contains(&position.index);
-            slice.previous == position || covers_position && !slice.starts_generation()
+            let covers_end = (slice.previous.index + 1..slice.position.index).contains(&end.index);
+            slice.previous == end
+                || covers_end && (!slice.starts_generation() || stable_index <= slice.previous.index)
         };
         let slice = self.slices.as_mut()?.find(is_next);
         if slice.is_none() {
             (self.next_page.1, self.slices) = (self.next_page.1 + 1, None);
         }
-        Some(CommittedBatch { previous: position, ..slice? })
+        slice.map(|slice| CommittedBatch {
+            previous: if slice.starts_generation() { slice.previous } else { end },
+            ..slice
+        })
     }
 }
 
@@ -86,7 +92,7 @@ impl RecoveredSlices {
 
     /// Whether `replica` has yet to apply a page at `cursor`.
     pub fn has_next_page(&self, replica: &Replica, cursor: &PageCursor) -> bool {
-        replica.state.slots().map_version < cursor.next_page.0.first_map_version()
+        replica.unapplied.project_slots(&replica.state).map_version < cursor.next_page.0.first_map_version()
             && self.page_ids.contains(&cursor.next_page)
     }
 

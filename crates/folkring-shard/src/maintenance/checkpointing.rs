@@ -45,7 +45,7 @@ impl Maintenance {
 
     pub(super) fn begin_checkpoint(&mut self, context: &mut Context, state: &mut ShardState) {
         state.has_dropped_slots = false;
-        let mut scan = CheckpointScan::new(state, self.log.get_end_position());
+        let mut scan = CheckpointScan::new(state, self.replay_start.unwrap_or(self.log.get_end_position()));
         self.newest_manifest = scan.summary.manifest.clone();
         let has_manifest = !self.begin_flush(context, state, scan.summary.manifest.has_buffered_runs());
         if has_manifest {

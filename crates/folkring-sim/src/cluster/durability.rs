@@ -4,6 +4,7 @@
 use folkring_book::Revision;
 use folkring_machine_log::MachineLog;
 use folkring_sequencer::Sequencer;
+use folkring_shard::Shard;
 use folkring_wire::report::DurableReport;
 use folkring_wire::{NodeId, Role};
 
@@ -95,10 +96,15 @@ impl Cluster {
         );
     }
 
+    /// The end of a running replica's log, which it has applied as far as it is stable.
+    pub fn get_logged_revision(&mut self, replica: NodeId) -> Option<Revision> {
+        Some(self.get_host(replica).process.as_mut()?.node.as_role::<Shard>()?.0.get_log_end().revision)
+    }
+
     /// Requires that a replica with an undamaged disk has recovered every transaction that it reported.
-    pub(super) fn verify_recovered_replica(&self, node_id: NodeId) {
-        let host = &self.hosts[&node_id];
-        let (Role::Shard(shard_id), Some(status)) = (host.role, self.get_status(node_id)) else { return };
+    pub(super) fn verify_recovered_replica(&mut self, node_id: NodeId) {
+        let (end, host) = (self.get_logged_revision(node_id), &self.hosts[&node_id]);
+        let (Role::Shard(shard_id), Some(end)) = (host.role, end) else { return };
         if host.has_lost_synced_data || self.get_process_counter(node_id, "node_unreadable_files") > 0 {
             return;
         }
@@ -107,7 +113,7 @@ impl Cluster {
         let reported =
             self.log.transactions.iter().take_while(|logged| logged.revision <= host.reported_revision);
         let lost = reported
-            .skip_while(|logged| logged.revision <= status.revision)
+            .skip_while(|logged| logged.revision <= end)
             .find(|transaction| transaction.slots.iter().any(was_always_owned));
         assert!(lost.is_none(), "replica {node_id} lost a transaction that it reported as durable\n{lost:?}");
     }

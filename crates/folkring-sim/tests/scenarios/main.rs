@@ -32,6 +32,7 @@ mod slow_machines;
 mod slow_nodes;
 mod slow_shards;
 mod snapshots;
+mod stable_prefix;
 mod stable_revision;
 mod surviving_disks;
 mod validation;

@@ -12,7 +12,6 @@ use folkring_book::{OfferId, OfferState, Rejection, Revision, StateOperation, Un
 use serde::{Deserialize, Serialize};
 
 pub use self::encoding::{CandidateReader, CandidateWriter};
-use crate::ShardId;
 use crate::batch::LoggedRequest;
 use crate::codec::serialize_bytes;
 use crate::validation::BatchName;
@@ -117,7 +116,7 @@ impl VerdictBatch {
     }
 }
 
-/// The input to the acknowledgement rule, and to the rule that only stable transactions are shown or spent.
+/// The input to the acknowledgement rule, and to the rule that only stable transactions are shown or applied.
 ///
 /// A transaction is *stable* if it would survive the loss of all sequencers' logs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -128,13 +127,4 @@ pub struct Durability {
     pub shard_revisions: Vec<Revision>,
     /// Every transaction up to this revision is stable, under any map.
     pub stable_revision: Revision,
-}
-
-impl Durability {
-    /// Whether the transactions that touch `shard_id` are stable up to `revision`.
-    #[inline]
-    pub fn is_stable(&self, shard_id: ShardId, revision: Revision) -> bool {
-        revision <= self.stable_revision
-            || self.shard_revisions.get(shard_id.index()).is_some_and(|&durable| revision <= durable)
-    }
 }

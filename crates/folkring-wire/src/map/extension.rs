@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 
+use folkring_book::Revision;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::revocation::RevocationVersions;
@@ -29,9 +30,12 @@ pub struct MapExtension {
     /// The version of the last map that changed `controls`; see [`super::ClusterMap::get_admission_version`].
     #[serde(skip)]
     pub admission_version: u64,
-    /// A replica that has applied a map with this flag has applied only stable entries since.
+    /// False until every entry of storage format 4 or earlier is stable. The replicas of those formats applied unstable ones.
     #[serde(skip)]
     pub has_stable_prefix: bool,
+    /// For each recovery of the log that may have dropped a transaction: its cut, and the start revision of its generation.
+    #[serde(skip)]
+    pub recovery_cuts: Vec<(Revision, Revision)>,
     #[serde(skip)]
     pub controls: super::Controls,
     #[serde(skip)]
@@ -63,6 +67,7 @@ define_stored_fields!(Format5Fields {
     wide: super::WideLayout,
     admission_version: u64,
     has_stable_prefix: bool,
+    recovery_cuts: Vec<(Revision, Revision)>,
     controls: super::Controls,
     control_command_ids: super::controls::CommandIds,
 });

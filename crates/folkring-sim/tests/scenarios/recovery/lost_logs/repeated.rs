@@ -198,7 +198,7 @@ fn lose_logs_after_dropped_loop(fixture: &mut Fixture) -> folkring_book::Revisio
     fixture.submit_proposal(None);
     fixture.run_for(SECOND / 5 + 20 * MILLISECOND);
     let revision = fixture.cluster.log.get_last_revision();
-    assert_eq!(fixture.cluster.get_status(holder).unwrap().revision, revision);
+    assert_eq!(fixture.cluster.get_logged_revision(holder), Some(revision));
     fixture.cluster.crash_node(holder, CrashKind::Kill);
     recover_without_first_shard(fixture, |_| false);
     delete_recovered_slices(fixture);
@@ -280,9 +280,9 @@ fn refusal_names_the_stopped_replica_of_a_shard_without_stored_slices() {
     });
 }
 
+/// Without hints nothing becomes stable, so the other shards neither apply nor truncate their logs.
 #[test]
-#[should_panic(expected = "no log still lists its loops with")]
-fn known_issue_recovery_is_refused_if_a_shard_without_stored_slices_is_behind_the_retention() {
+fn shard_without_stored_slices_is_recovered_although_it_is_behind_the_retention() {
     run_configured_scenario(SimulationConfig::shrink_retention, |fixture| {
         commit_partial_loop(fixture);
         recover_without_first_shard(fixture, |_| false);
