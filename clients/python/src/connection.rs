@@ -12,7 +12,7 @@ use pyo3::prelude::*;
 
 use crate::book::Replica;
 use crate::call::Call;
-use crate::feed::ChangeFeed;
+use crate::feed::{ChangeFeed, MemberFeed};
 use crate::finder::Finder;
 use crate::fork::ProcessBound;
 
@@ -73,7 +73,7 @@ impl Connection {
 
     fn call_method(&self, name: &str, request: &[u8]) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        macro_rules! dispatch_reads {
+        macro_rules! dispatch_calls {
             ($($method:ident),*) => {$(
                 if name == stringify!($method) {
                     let request = decode_json(request)?;
@@ -81,7 +81,8 @@ impl Connection {
                 }
             )*};
         }
-        dispatch_reads!(get_offers, get_snapshot, list_member_offers, list_member_fills, list_fills);
+        dispatch_calls!(get_offers, get_snapshot, list_member_offers, list_member_fills, list_fills);
+        dispatch_calls!(get_controls, halt_market, resume_market, suspend_member, resume_member, set_quota);
         Ok(match name {
             "get_proposal" => {
                 let proposal_id: String = decode_json(request)?;
@@ -93,6 +94,9 @@ impl Connection {
             }
             "get_fleet_statistics" => {
                 Call::new(async move { encode_json(client.get_fleet_statistics().await?.fleets) })
+            }
+            "get_trader_statistics" => {
+                Call::new(async move { encode_json(client.get_fleet_statistics().await?.traders) })
             }
             "wait_for_receipts" => {
                 let mut follower = client.follow_receipts(decode_json(request)?);
@@ -115,6 +119,11 @@ impl Connection {
     fn open_feed(&self, after_revision: Option<u64>, goods: Vec<u32>) -> PyResult<ChangeFeed> {
         let feed = self.0.get()?.follow_feed(after_revision).with_client_references().with_goods(goods);
         Ok(ChangeFeed(ProcessBound::new(Arc::new(feed.into()))))
+    }
+
+    fn open_member_feed(&self, member_id: u64, after_revision: Option<u64>) -> PyResult<MemberFeed> {
+        let events = self.0.get()?.follow_member_events(member_id, after_revision);
+        Ok(MemberFeed(ProcessBound::new(Arc::new(events.into()))))
     }
 
     fn open_finder(&self, thread_count: usize) -> PyResult<Call> {

@@ -1,11 +1,11 @@
-//! Binds the change feed. Its events have the JSON form of the server-sent events.
+//! Binds the change feed and a member's stream. Their events have the JSON form of the server-sent events.
 
 use std::sync::Arc;
 
-use folkring_api::ChangeEvent;
+use folkring_api::{ChangeEvent, convert_event_to_json};
 use folkring_api::columns::decode_changes;
 use folkring_book::{Offer, OfferChange, Revision};
-use folkring_client::Feed;
+use folkring_client::{Feed, MemberEvents};
 use pyo3::prelude::*;
 use tokio::sync::Mutex;
 
@@ -46,6 +46,26 @@ impl ChangeFeed {
                 events.push(ChangeEvent { revision: last_revision, offers: Vec::new() });
             }
             encode_json(events)
+        }))
+    }
+}
+
+#[pyclass(frozen)]
+pub struct MemberFeed(pub ProcessBound<Arc<Mutex<MemberEvents>>>);
+
+#[pymethods]
+impl MemberFeed {
+    /// Yields a list of one event.
+    fn wait_for_events(&self) -> PyResult<Call> {
+        let events = self.0.get()?.clone();
+        Ok(Call::new(async move {
+            let mut events = events.lock().await;
+            loop {
+                match events.next_event().await {
+                    Err(error) if error.is_outage() => {}
+                    result => return encode_json([convert_event_to_json(&result?)]),
+                }
+            }
         }))
     }
 }

@@ -18,7 +18,7 @@ mod _native {
         call::Call,
         connection::Connection,
         cycle::compute_fills,
-        feed::ChangeFeed,
+        feed::{ChangeFeed, MemberFeed},
         finder::Finder,
         notifier::stop_callbacks,
     };

@@ -43,3 +43,13 @@ fn serialize_changes<S: Serializer>(changes: &[&OfferChange], serializer: S) -> 
         }
     }))
 }
+
+/// Returns a member's event in the JSON form of a server-sent event.
+pub fn convert_event_to_json(event: &v1::ChangeEvent) -> serde_json::Value {
+    let mut json = serde_json::to_value(event).expect("events hold only valid enum values and times");
+    for offer in json["offers"].as_array_mut().into_iter().flatten().filter_map(|offer| offer.as_object_mut())
+    {
+        offer.retain(|name, value| name != "wants" || value.as_array().is_none_or(|wants| !wants.is_empty()));
+    }
+    json
+}

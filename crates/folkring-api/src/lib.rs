@@ -7,7 +7,7 @@ mod requests;
 mod results;
 mod timestamp;
 
-pub use events::ChangeEvent;
+pub use events::{ChangeEvent, convert_event_to_json};
 pub use requests::{decode_write, encode_write};
 pub use results::{classify_result, encode_compact_result};
 pub use timestamp::Timestamp;

@@ -1,8 +1,8 @@
 //! Conversions of offers, fills and receipts.
 
 use folkring_book::{
-    Fill, Good, MemberFill, MemberId, Offer, OfferChange, OfferId, OfferStatus, Receipt, Revision, Want,
-    Wants,
+    Fill, Good, MemberFill, MemberId, Neighbours, Offer, OfferChange, OfferId, OfferStatus, Receipt,
+    Revision, Want, Wants,
 };
 
 use crate::timestamp::decode_time;
@@ -127,17 +127,17 @@ impl From<&OfferChange> for v1::OfferChange {
     }
 }
 
-impl From<&Fill> for v1::Fill {
-    fn from(fill: &Fill) -> Self {
-        Self {
-            offer_id: fill.offer_id.0,
-            version: fill.version.0,
-            member_id: fill.member_id.0,
-            give_good: fill.give_good.0,
-            give_quantity: fill.give_quantity,
-            receive_good: fill.receive_good.0,
-            receive_quantity: fill.receive_quantity,
-        }
+fn encode_fill(fill: &Fill, neighbours: Option<Neighbours>) -> v1::Fill {
+    v1::Fill {
+        offer_id: fill.offer_id.0,
+        version: fill.version.0,
+        member_id: fill.member_id.0,
+        give_good: fill.give_good.0,
+        give_quantity: fill.give_quantity,
+        receive_good: fill.receive_good.0,
+        receive_quantity: fill.receive_quantity,
+        give_to_member_id: neighbours.map(|neighbours| neighbours.give_to.0),
+        receive_from_member_id: neighbours.map(|neighbours| neighbours.receive_from.0),
     }
 }
 
@@ -165,7 +165,9 @@ impl From<&MemberFill> for v1::FillRecord {
             give_quantity,
             receive_good,
             receive_quantity,
-        } = (&record.fill).into();
+            give_to_member_id,
+            receive_from_member_id,
+        } = encode_fill(&record.fill, record.neighbours);
         Self {
             revision: record.revision.0,
             proposal_id: record.proposal_id.as_ref().map(ToString::to_string).unwrap_or_default(),
@@ -179,6 +181,8 @@ impl From<&MemberFill> for v1::FillRecord {
             give_quantity,
             receive_good,
             receive_quantity,
+            give_to_member_id,
+            receive_from_member_id,
         }
     }
 }
@@ -195,8 +199,12 @@ impl TryFrom<v1::FillRecord> for MemberFill {
             give_quantity: record.give_quantity,
             receive_good: record.receive_good,
             receive_quantity: record.receive_quantity,
+            ..Default::default()
         };
+        let neighbour_ids =
+            record.give_to_member_id.map(MemberId).zip(record.receive_from_member_id.map(MemberId));
         Ok(Self {
+            neighbours: neighbour_ids.map(|(give_to, receive_from)| Neighbours { give_to, receive_from }),
             fill: fill.into(),
             revision: Revision(record.revision),
             proposal_id: (!record.proposal_id.is_empty()).then(|| record.proposal_id.as_str().into()),
@@ -210,7 +218,9 @@ impl From<&Receipt> for v1::Receipt {
         Self {
             proposal_id: receipt.proposal_id.to_string(),
             revision: receipt.revision.0,
-            fills: receipt.fills.iter().map(Into::into).collect(),
+            fills: (receipt.fills.iter().enumerate())
+                .map(|(leg_index, fill)| encode_fill(fill, Some(receipt.get_neighbours(leg_index))))
+                .collect(),
             solver: receipt.solver.as_str().to_owned(),
             committed_at: Some(Timestamp::from_unix_ms(receipt.committed_at)),
         }

@@ -24,7 +24,7 @@ pub use put::{Put, PutResult, Reopen};
 pub use rejection::{Rejection, RejectionCause, RejectionReason};
 pub use request::{Edit, Leg, Operation, Proposal, VersionCheck, WriteRequest};
 pub use request_id::{RequestId, RequestKey, Subject};
-pub use result::{Commit, Effect, Fill, MemberFill, Receipt, Refusal, UnknownCause, WriteResult};
+pub use result::{Commit, Effect, Fill, MemberFill, Neighbours, Receipt, Refusal, UnknownCause, WriteResult};
 pub use ring::{LegTerms, check_ring};
 pub use state::{OfferState, StateEdit, StateOperation, StatePut, append_constraints};
 pub use structure::check_offer_key;

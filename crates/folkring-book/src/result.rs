@@ -117,4 +117,40 @@ pub struct MemberFill {
     /// `None` for an owner's fill.
     pub proposal_id: Option<RequestId>,
     pub committed_at: UnixMillis,
+    /// `None` for an owner's fill, and where a shard reads a fill that a release up to 0.2.0 has stored.
+    pub neighbours: Option<Neighbours>,
+}
+
+/// The members of the next and of the previous leg of a loop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Neighbours {
+    pub give_to: MemberId,
+    pub receive_from: MemberId,
+}
+
+impl Neighbours {
+    #[inline]
+    pub fn from_legs<T>(legs: &[T], leg_index: usize, get_member: impl Fn(&T) -> MemberId) -> Self {
+        let (earlier, later) = (&legs[..leg_index], &legs[leg_index + 1..]);
+        Self {
+            give_to: get_member(later.first().unwrap_or(&legs[0])),
+            receive_from: get_member(earlier.last().unwrap_or(&legs[legs.len() - 1])),
+        }
+    }
+}
+
+impl Receipt {
+    pub fn get_neighbours(&self, leg_index: usize) -> Neighbours {
+        Neighbours::from_legs(&self.fills, leg_index, |fill| fill.member_id)
+    }
+
+    pub fn list_member_fills(&self) -> impl Iterator<Item = MemberFill> {
+        self.fills.iter().enumerate().map(|(leg_index, &fill)| MemberFill {
+            fill,
+            revision: self.revision,
+            proposal_id: Some(self.proposal_id.clone()),
+            committed_at: self.committed_at,
+            neighbours: Some(self.get_neighbours(leg_index)),
+        })
+    }
 }

@@ -37,6 +37,7 @@ pub(crate) struct Gateway {
     stub: Mutex<Option<Result<Stub>>>,
     /// By the connections of `stub` and of temporary stubs.
     pub received_byte_count: Arc<AtomicUsize>,
+    pub event_connection: crate::member_events::EventConnection,
     is_configured: bool,
     is_healthy: AtomicBool,
     /// Whether the cluster lists it, but not for reads.
@@ -177,6 +178,7 @@ impl GatewayPool {
                 index,
                 stub,
                 received_byte_count: Arc::default(),
+                event_connection: Default::default(),
                 is_configured,
                 is_healthy: true.into(),
                 is_reserved_for_writes: false.into(),

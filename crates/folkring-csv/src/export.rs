@@ -18,7 +18,7 @@ use crate::{Result, format_time};
 
 const DUPLICATE_MARKER: &str = " (offer ";
 
-const FILL_COLUMN_NAMES: [&str; 11] = [
+const FILL_COLUMN_NAMES: [&str; 13] = [
     "revision",
     "proposal_id",
     "offer_id",
@@ -30,6 +30,8 @@ const FILL_COLUMN_NAMES: [&str; 11] = [
     "receive_quantity",
     "committed_at",
     "offer_ref",
+    "give_to_member_id",
+    "receive_from_member_id",
 ];
 
 /// Collects offers before writing them, because an optional column appears only if some offer needs it.
@@ -188,6 +190,7 @@ pub async fn export_fills(
                 (fill.give_good, fill.give_quantity, fill.receive_good, fill.receive_quantity),
                 fill.committed_at.and_then(|time| time.to_unix_ms()).map(format_time),
                 offer_ref,
+                (fill.give_to_member_id, fill.receive_from_member_id),
             ))?;
         }
         fill_count += page.fills.len() as u64;

@@ -294,6 +294,7 @@ mod tests {
                 revision: Revision(1),
                 proposal_id: None,
                 committed_at,
+                neighbours: None,
             })
         };
         let fills = Vec::from([1_900, 2_000, 2_300].map(build_fill));

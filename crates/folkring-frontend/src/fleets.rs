@@ -7,28 +7,26 @@ use std::time::Duration;
 
 use folkring_api::v1::Reason;
 use folkring_book::{Revision, Subject, UnixMillis, WriteResult};
+use folkring_statistics::{
+    FeedState, FleetCounts, LATENCY_BUCKET_COUNT, LATENCY_BUCKETS_S, MAX_LISTED_FLEET_COUNT, OperationKind,
+    REASON_CAPACITY, RECENT_LOOP_COUNT, Statistics, TraderCounters, TraderRegistry,
+};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::auth::Caller;
 use crate::error::{ApiError, ApiResult};
-use crate::metrics::{LATENCY_BUCKETS_S, OperationKind};
-use crate::statistics::{FeedState, FleetCounts, Statistics, TraderCounters, TraderRegistry};
 
-/// Further subjects are served but not listed.
-pub const MAX_LISTED_FLEET_COUNT: usize = 10_000;
 /// Feed and snapshot streams together.
 const MAX_STREAM_COUNT: usize = 4096;
 const MAX_STREAM_COUNT_PER_SUBJECT: usize = 1024;
+const MAX_MEMBER_STREAM_COUNT: usize = 20_000;
+/// For the tokens of all members. The token of one member has `MAX_STREAM_COUNT_PER_SUBJECT`.
+const MAX_MEMBER_STREAM_COUNT_PER_SUBJECT: usize = 16_000;
 /// The total size of one subject's request bodies that have not arrived completely or wait for the core.
 const MAX_BUFFERED_BYTES_PER_SUBJECT: usize = 128 << 20;
 /// The total size of one subject's results that wait for a write stream to be read.
 const MAX_UNREAD_BYTES_PER_SUBJECT: usize = 128 << 20;
-/// Exceeds every `Reason` number.
-pub const REASON_CAPACITY: usize = 32;
-/// The last bucket has no upper bound.
-pub const LATENCY_BUCKET_COUNT: usize = LATENCY_BUCKETS_S.len() + 1;
-pub const RECENT_LOOP_COUNT: usize = 4;
 
 pub struct Fleet {
     /// Indexed by `Reason`. A cleared proposal has the unspecified reason.
@@ -46,6 +44,7 @@ pub struct Fleet {
     pub(super) unread_byte_count: AtomicUsize,
     pub(super) response_byte_count: AtomicUsize,
     stream_permits: Arc<Semaphore>,
+    member_stream_permits: Arc<Semaphore>,
 }
 
 impl Default for Fleet {
@@ -61,6 +60,7 @@ impl Default for Fleet {
             unread_byte_count: AtomicUsize::new(0),
             response_byte_count: AtomicUsize::new(0),
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT_PER_SUBJECT)),
+            member_stream_permits: Arc::new(Semaphore::new(MAX_MEMBER_STREAM_COUNT_PER_SUBJECT)),
         }
     }
 }
@@ -180,6 +180,7 @@ pub struct FleetRegistry {
     /// That of the last backup which was reported to this process.
     pub backup_time: Mutex<Option<UnixMillis>>,
     stream_permits: Arc<Semaphore>,
+    member_stream_permits: Arc<Semaphore>,
 }
 
 impl Default for FleetRegistry {
@@ -190,6 +191,7 @@ impl Default for FleetRegistry {
             feed_revision: AtomicU64::new(0),
             backup_time: Mutex::default(),
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
+            member_stream_permits: Arc::new(Semaphore::new(MAX_MEMBER_STREAM_COUNT)),
         }
     }
 }
@@ -239,19 +241,39 @@ impl FleetRegistry {
     }
 
     pub fn admit_stream(&self, fleet: &Fleet) -> ApiResult<StreamPermit> {
-        let acquire_permit = |permits: &Arc<Semaphore>, scope: &str, limit: usize| {
-            permits.clone().try_acquire_owned().map_err(|_| {
-                ApiError::new(
-                    Reason::Overloaded,
-                    format!("this {scope} already has {limit} feed and snapshot streams"),
-                )
-            })
-        };
+        const KIND: &str = "feed and snapshot streams";
         Ok([
-            acquire_permit(&fleet.stream_permits, "subject", MAX_STREAM_COUNT_PER_SUBJECT)?,
-            acquire_permit(&self.stream_permits, "gateway", MAX_STREAM_COUNT)?,
+            acquire_permit(&fleet.stream_permits, "subject", MAX_STREAM_COUNT_PER_SUBJECT, KIND)?,
+            acquire_permit(&self.stream_permits, "gateway", MAX_STREAM_COUNT, KIND)?,
         ])
     }
+
+    pub fn admit_member_stream(&self, Caller { fleet, claims, .. }: &Caller) -> ApiResult<StreamPermit> {
+        const KIND: &str = "streams of events";
+        let own_permit = match claims.member_id {
+            Some(_) => acquire_permit(&fleet.stream_permits, "token", MAX_STREAM_COUNT_PER_SUBJECT, KIND),
+            None => acquire_permit(
+                &fleet.member_stream_permits,
+                "subject",
+                MAX_MEMBER_STREAM_COUNT_PER_SUBJECT,
+                KIND,
+            ),
+        };
+        Ok([
+            own_permit?,
+            acquire_permit(&self.member_stream_permits, "gateway", MAX_MEMBER_STREAM_COUNT, KIND)?,
+        ])
+    }
+}
+
+fn acquire_permit(
+    permits: &Arc<Semaphore>,
+    scope: &str,
+    limit: usize,
+    kind: &str,
+) -> ApiResult<OwnedSemaphorePermit> {
+    let permit = permits.clone().try_acquire_owned();
+    permit.map_err(|_| ApiError::new(Reason::Overloaded, format!("this {scope} already has {limit} {kind}")))
 }
 
 #[cfg(test)]

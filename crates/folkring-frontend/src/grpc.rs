@@ -155,6 +155,12 @@ impl Router {
                 let frames = service.clone().stream_feed(caller.clone(), request, format).await?;
                 create_response(service.watch_stream(caller, frames))
             }
+            "StreamMemberEvents" => {
+                let request = Message::decode(request)?;
+                let events =
+                    service.clone().stream_member_events(caller.clone(), request, FeedFormat::COMPACT);
+                create_response(service.watch_stream(caller, events.await?))
+            }
             _ => tonic::Status::unimplemented(format!("method {method:.80} does not exist")).into_http(),
         })
     }

@@ -8,10 +8,11 @@ use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, MethodRouter, get, on, post};
 use axum::{Extension, Router};
+use bytes::Bytes;
 use folkring_api::v1::tagged_write::Operation;
 use folkring_api::v1::{self, Reason};
 use folkring_book::Revision;
-use futures::StreamExt;
+use futures::{Stream, StreamExt};
 use serde::de::DeserializeOwned;
 
 use crate::Service;
@@ -125,6 +126,7 @@ fn list_get_routes() -> Vec<Route> {
             "ListMemberFills",
             get_route!(list_member_fills, v1::ListMemberFillsRequest, member_id),
         ),
+        ("/v1/members/{member_id}/events", "StreamMemberEvents", get(stream_member_events)),
         (KEYED_OFFER_PATH, "GetOfferByKey", get(get_offer_by_key)),
         ("/v1/fills", "ListFills", get_route!(list_fills)),
         ("/v1/fills/stream", "ReadFillStream", get_route!(read_fill_stream)),
@@ -301,19 +303,40 @@ async fn stream_changes(
 ) -> ApiResult<Response> {
     let caller = caller?;
     let mut request = v1::StreamFeedRequest { include_client_references: true, ..decode_query(&uri)? };
-    // An event source that reconnects repeats its URL and adds the id of the last event.
-    if let Some(event_id) = headers.get("last-event-id") {
-        let revision = event_id.to_str().ok().and_then(|text| text.parse().ok());
-        let create_error =
-            || ApiError::invalid_argument(format!("header Last-Event-ID {event_id:?} is not a revision"));
-        request.after_revision = Some(revision.ok_or_else(create_error)?);
-    }
+    request.after_revision = parse_last_event_id(&headers)?.or(request.after_revision);
     let events = service.clone().stream_feed(caller.clone(), request, FeedFormat::ServerSentEvents).await?;
-    let events = service.watch_stream(caller, events).map(|event| {
+    Ok(create_event_response(service.watch_stream(caller, events)))
+}
+
+async fn stream_member_events(
+    State(service): SharedService,
+    Extension(caller): Authentication,
+    uri: Uri,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    let caller = caller?;
+    let mut request: v1::StreamMemberEventsRequest = decode_query(&uri)?;
+    apply_path_id(&uri, "member_id", &mut request.member_id)?;
+    request.after_revision = parse_last_event_id(&headers)?.or(request.after_revision);
+    let events = service.clone().stream_member_events(caller.clone(), request, FeedFormat::ServerSentEvents);
+    Ok(create_event_response(service.watch_stream(caller, events.await?)))
+}
+
+/// An event source that reconnects repeats its URL and adds the id of the last event.
+fn parse_last_event_id(headers: &HeaderMap) -> ApiResult<Option<u64>> {
+    let Some(event_id) = headers.get("last-event-id") else { return Ok(None) };
+    let revision = event_id.to_str().ok().and_then(|text| text.parse().ok());
+    let create_error =
+        || ApiError::invalid_argument(format!("header Last-Event-ID {event_id:?} is not a revision"));
+    revision.map(Some).ok_or_else(create_error)
+}
+
+fn create_event_response(events: impl Stream<Item = ApiResult<Bytes>> + Send + 'static) -> Response {
+    let events = events.map(|event| {
         Ok::<_, std::convert::Infallible>(event.unwrap_or_else(|error| encode_error_event(&error)))
     });
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
-    Ok((headers, Body::from_stream(events)).into_response())
+    (headers, Body::from_stream(events)).into_response()
 }
 
 async fn get_health(service: SharedService) -> ApiResult<Response> {

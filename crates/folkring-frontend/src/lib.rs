@@ -51,12 +51,12 @@ use anyhow::Context;
 use folkring_host::bundle::ClusterConfig;
 use folkring_host::machine::Machine;
 use folkring_host::token::Verifier;
+pub use folkring_statistics::StatisticsMessage;
 use folkring_wire::NodeId;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 pub use self::core_link::FrontEnd;
-pub use self::statistics::StatisticsMessage;
 
 pub struct FrontEndConfig {
     pub listener: TcpListener,

@@ -15,6 +15,7 @@ use folkring_host::transport::{limit_peer_silence, limit_unsent_bytes, select_co
 use futures::{FutureExt, TryFutureExt};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
+use rustix::process::{Resource, getrlimit};
 use rustls::ServerConnection;
 use tokio::io::{AsyncRead, AsyncWrite, copy_bidirectional_with_sizes, duplex};
 use tokio::net::TcpListener;
@@ -28,8 +29,10 @@ use crate::parse_errors::{JsonErrorSocket, refuse_large_headers};
 use crate::response_limit::{RESPONSE_TIMEOUT, ResponseTracker};
 use crate::{Service, grpc, http};
 
-/// Further connections are closed at once.
-const MAX_CONNECTION_COUNT: usize = 10_000;
+/// Further connections are closed at once. Over HTTP/1.1, each stream of a member's events takes one.
+const MAX_CONNECTION_COUNT: u64 = 24_000;
+/// Clients leave this many descriptors, or half of a lower limit, to the node's files and its links to other nodes.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 2_048;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
 pub const MAX_HEADER_BYTES: u32 = 128 << 10;
 /// hyper's own limit on an HTTP/1 request head, which it checks only between reads. It leaves room for the longest URL.
@@ -81,7 +84,9 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
         builder: create_connection_builder(),
         service,
     });
-    let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let connection_count = descriptor_count - RESERVED_DESCRIPTOR_COUNT.min(descriptor_count / 2);
+    let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT.min(connection_count) as usize));
     loop {
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,

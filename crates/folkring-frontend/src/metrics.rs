@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use folkring_api::v1::{Outcome, Reason};
-use folkring_book::Operation;
+use folkring_statistics::LATENCY_BUCKETS_S;
+pub use folkring_statistics::OperationKind;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -12,58 +13,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use rustc_hash::FxHashMap;
 
-pub const LATENCY_BUCKETS_S: [f64; 15] =
-    [0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0];
-
 type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum OperationKind {
-    Post,
-    Edit,
-    Fill,
-    Cancel,
-    CancelAll,
-    Propose,
-    DryRun,
-    Put,
-}
-
-impl From<&Operation> for OperationKind {
-    fn from(operation: &Operation) -> Self {
-        match operation {
-            _ if operation.is_dry_run() => Self::DryRun,
-            Operation::Post(_) => Self::Post,
-            Operation::Put(_) => Self::Put,
-            Operation::Edit { .. } => Self::Edit,
-            Operation::Fill { .. } => Self::Fill,
-            Operation::Cancel { .. } | Operation::ReopenableCancel { .. } => Self::Cancel,
-            Operation::CancelAll { .. } => Self::CancelAll,
-            Operation::Propose(_) => Self::Propose,
-        }
-    }
-}
-
-impl OperationKind {
-    pub const ALL: [Self; 8] = [
-        Self::Post,
-        Self::Edit,
-        Self::Fill,
-        Self::Cancel,
-        Self::CancelAll,
-        Self::Propose,
-        Self::DryRun,
-        Self::Put,
-    ];
-
-    pub fn is_trader_write(self) -> bool {
-        !matches!(self, Self::Propose | Self::DryRun)
-    }
-
-    pub fn as_str(self) -> &'static str {
-        ["post", "edit", "fill", "cancel", "cancel_all", "propose", "dry_run", "put"][self as usize]
-    }
-}
 
 pub struct Metrics {
     pub registry: Registry,
@@ -72,6 +22,7 @@ pub struct Metrics {
     pub undecoded_refusal_count: Counter,
     pub connection_count: Gauge,
     pub feed_stream_count: Gauge,
+    pub member_stream_count: Gauge,
     pub snapshot_stream_count: Gauge,
     pub transaction_count: Counter,
     pub loop_count: Counter,
@@ -112,6 +63,7 @@ impl Metrics {
             ),
             connection_count: add_metric(registry, "connections", "Open client connections"),
             feed_stream_count: add_metric(registry, "feed_streams", "Open feed streams"),
+            member_stream_count: add_metric(registry, "member_streams", "Open streams of members' events"),
             snapshot_stream_count: add_metric(registry, "snapshot_streams", "Snapshot downloads in progress"),
             transaction_count: add_metric(registry, "transactions", "Transactions of the whole cluster"),
             loop_count: add_metric(registry, "loops", "Loops committed by the whole cluster"),

@@ -1,6 +1,7 @@
 //! Unary reads of offers, fills and receipts.
 
 mod fills;
+mod neighbours;
 mod retained_fills;
 
 use folkring_api::MAX_PAGE_SIZE;

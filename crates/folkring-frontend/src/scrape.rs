@@ -10,6 +10,7 @@ use folkring_api::v1;
 use folkring_host::addresses::format_endpoint;
 use folkring_host::status::ClusterState;
 use folkring_host::token::get_unix_time_ms;
+use folkring_statistics::{LATENCY_BUCKETS_S, Statistics};
 use folkring_wire::Role;
 use folkring_wire::map::Controls;
 use prometheus_client::encoding::text::{encode, encode_registry};
@@ -24,8 +25,7 @@ use serde_json::json;
 use crate::Service;
 use crate::auth::Caller;
 use crate::error::ApiResult;
-use crate::metrics::{LATENCY_BUCKETS_S, add_metric, create_registry};
-use crate::statistics::Statistics;
+use crate::metrics::{add_metric, create_registry};
 
 type Series<M> = Family<Vec<(&'static str, String)>, M>;
 type FloatGauge = Gauge<f64, AtomicU64>;

@@ -8,6 +8,7 @@ use folkring_book::{OfferId, Revision, Slot};
 use folkring_role::Context;
 use folkring_wire::admin::AdminCommand;
 use folkring_wire::batch::LogGeneration;
+use folkring_wire::map::SlotSet;
 use folkring_wire::query::{MAX_REPLY_WANT_COUNT, ShardQuery};
 use folkring_wire::stream::FetchRequest;
 use folkring_wire::{ClusterMap, Instant, Message, NodeId, Role, ShardId};
@@ -97,6 +98,13 @@ fn split_query(map: &ClusterMap, query: ShardQuery) -> Vec<(ShardId, ShardQuery)
         let groups = group_by_owner(map, offer_ids.into_iter().map(|offer_id| (offer_id.slot(), offer_id)));
         groups.into_iter().map(|(shard_id, offer_ids)| (shard_id, build_query(offer_ids))).collect()
     };
+    let split_slots = |slots: &SlotSet, build_query: &dyn Fn(SlotSet) -> ShardQuery| {
+        let groups = group_by_owner(map, slots.iter().map(|slot| (slot, slot)));
+        groups
+            .into_iter()
+            .map(|(shard_id, slots)| (shard_id, build_query(slots.into_iter().collect())))
+            .collect()
+    };
     match query {
         ShardQuery::Scan(scan) => vec![(map.get_slot_owner(scan.cursor.slot), query)],
         ShardQuery::Offers(offer_ids) => split_offer_ids(offer_ids, ShardQuery::Offers),
@@ -104,14 +112,15 @@ fn split_query(map: &ClusterMap, query: ShardQuery) -> Vec<(ShardId, ShardQuery)
             split_offer_ids(offer_ids, ShardQuery::OffersWithoutWants)
         }
         ShardQuery::Receipts { slots, after_revision, limit, includes_owner_fills } => {
-            let build_query = |slots: Vec<_>| ShardQuery::Receipts {
-                slots: slots.into_iter().collect(),
+            split_slots(&slots, &|slots| ShardQuery::Receipts {
+                slots,
                 after_revision,
                 limit,
                 includes_owner_fills,
-            };
-            let groups = group_by_owner(map, slots.iter().map(|slot| (slot, slot)));
-            groups.into_iter().map(|(shard_id, slots)| (shard_id, build_query(slots))).collect()
+            })
+        }
+        ShardQuery::ReceiptsAt { slots, revisions } => {
+            split_slots(&slots, &|slots| ShardQuery::ReceiptsAt { slots, revisions: revisions.clone() })
         }
     }
 }

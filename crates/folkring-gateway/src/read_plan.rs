@@ -68,6 +68,17 @@ impl ReadRequest {
                 };
                 (response, (revision > after_revision).then_some(query))
             }
+            Self::ReceiptsAt(ref revisions) => {
+                let (slots, revisions) = ((0..SLOT_COUNT as u16).map(Slot).collect(), revisions.clone());
+                (
+                    ReadResponse::Receipts {
+                        receipts: Vec::new(),
+                        owner_fills: Vec::new(),
+                        last_revision: revision,
+                    },
+                    Some(ShardQuery::ReceiptsAt { slots, revisions }),
+                )
+            }
             Self::Log { after_revision } => {
                 return (ReadResponse::Log(Vec::new()), Some(CallRequest::Log { after_revision }));
             }

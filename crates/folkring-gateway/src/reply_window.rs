@@ -35,6 +35,7 @@ pub(crate) fn estimate_reply_bytes(query: &ShardQuery, settings: &Settings) -> u
         ShardQuery::Scan(scan) => {
             measure_offers(count_items(scan.limit), settings.shard_step_count + MAX_WANT_COUNT)
         }
+        ShardQuery::ReceiptsAt { revisions, .. } => revisions.len() * RECEIPT_BYTES,
         ShardQuery::Receipts { limit, .. } => count_items(*limit) * RECEIPT_BYTES,
     }
 }

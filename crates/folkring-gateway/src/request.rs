@@ -36,6 +36,8 @@ pub enum ReadRequest {
         limit: u32,
         includes_owner_fills: bool,
     },
+    /// The receipts of these revisions, which ascend. It is answered with `Receipts`, in any order.
+    ReceiptsAt(Vec<Revision>),
     Proposal {
         subject: Subject,
         proposal_id: RequestId,

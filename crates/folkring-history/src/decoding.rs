@@ -2,8 +2,8 @@
 
 use folkring_book::store::{StoredOffer, take_want};
 use folkring_book::{
-    CompactString, Effect, Fill, Good, MemberFill, MemberId, OfferId, OfferIdentity, OfferState, OfferStatus,
-    Operation, Receipt, RequestId, Revision, Slot, UnixMillis, Want,
+    CompactString, Effect, Fill, Good, MemberFill, MemberId, Neighbours, OfferId, OfferIdentity, OfferState,
+    OfferStatus, Operation, Receipt, RequestId, Revision, Slot, UnixMillis, Want,
 };
 use folkring_storage::HistoryEntry;
 use folkring_wire::batch::{LoggedRequest, LoopBody, LoopLeg, Spend};
@@ -108,7 +108,17 @@ pub fn decode_fill(mut entry: HistoryEntry<'_>) -> MemberFill {
         receive_quantity,
     };
     let proposal_id = is_loop.then(|| take_proposal_id(&mut entry));
-    MemberFill { fill, revision: Revision(entry.revision), proposal_id, committed_at: entry.time_ms }
+    let neighbours = (entry.fields.first_chunk()).map(|&[give_to, receive_from]| Neighbours {
+        give_to: MemberId(give_to),
+        receive_from: MemberId(receive_from),
+    });
+    MemberFill {
+        fill,
+        revision: Revision(entry.revision),
+        proposal_id,
+        committed_at: entry.time_ms,
+        neighbours,
+    }
 }
 
 pub fn decode_receipt(mut entry: HistoryEntry<'_>) -> Receipt {

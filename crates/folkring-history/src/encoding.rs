@@ -7,17 +7,20 @@
 //! offer   = age terms_age status quantity filled member give_good first_want [lot_size minimum_fill
 //!           label_length want_count [expiry]]                  text: the labels, then the other wants
 //! spend   = age version_age give_good give_quantity
-//! fill    = spend [receive_good receive_quantity proposal_id]
+//! fill    = spend [receive_good receive_quantity proposal_id [give_to receive_from]]
 //! receipt = proposal_id (member spend)*                        text: the solver
 //! result  = [body_hash] (offer | fill_quantity offer | age was_closed | nothing)     text: a rejection or a StoredOffer
 //! ```
 //!
 //! A loop's result has no data but its revision, which is the key of its receipt, and a cancel's result refers to the
 //! closed offer. A proposal id is three fields if it is a UUID, and otherwise precedes the text. The ledger hashes
-//! these entries, so they must not depend on anything but the log.
+//! these entries, so they must not depend on anything but the log. Releases up to 0.2.0 wrote a fill without its neighbours,
+//! and replicas change their release at different revisions, so the hash omits those two fields.
 
 use folkring_book::store::OfferRecord;
-use folkring_book::{Fill, KeyHash, OfferId, OfferState, OfferStatus, Operation, Revision, UnixMillis, Want};
+use folkring_book::{
+    Fill, KeyHash, Neighbours, OfferId, OfferState, OfferStatus, Operation, Revision, UnixMillis, Want,
+};
 use folkring_storage::{HistoryEntry, HistoryKey, HistoryStore, Indexing};
 use folkring_wire::batch::{Detail, EncodedLoop, Spend, Transaction};
 use folkring_wire::codec::{append_value, take_slice, take_value, take_varint};
@@ -55,6 +58,18 @@ const MAX_ID_TIME_DISTANCE_S: u64 = 30;
 fn encode_distance(value: u64, base: u64) -> u64 {
     let distance = value.wrapping_sub(base) as i64;
     (distance << 1 ^ distance >> 63) as u64
+}
+
+/// The fields of `entry` that every release has written.
+#[inline]
+pub(crate) fn get_hashed_fields<'a>(entry: &HistoryEntry<'a>) -> &'a [u64] {
+    const LOOP_FILL_WITH_UUID: u8 = LOOP_FILL | HAS_UUID;
+    match entry.kind {
+        LOOP_FILL => entry.fields.get(..6),
+        LOOP_FILL_WITH_UUID => entry.fields.get(..9),
+        _ => None,
+    }
+    .unwrap_or(entry.fields)
 }
 
 /// Passes `entry` and what is derived from it to `visit_entry`.
@@ -200,12 +215,15 @@ impl<'a> EntryWriter<'a> {
     }
 
     /// `proposal_id` is an encoded `RequestId`, or `None` for an owner's fill.
-    pub fn insert_fill(&mut self, fill: &Fill, proposal_id: Option<&[u8]>) {
+    pub fn insert_fill(&mut self, fill: &Fill, proposal_id: Option<&[u8]>, neighbours: Option<Neighbours>) {
         let spend = Spend { offer_id: fill.offer_id, version: fill.version, quantity: fill.give_quantity };
         self.push_spend(spend, fill.give_good.0);
         if let Some(proposal_id) = proposal_id {
             self.fields.extend([fill.receive_good.0.into(), fill.receive_quantity]);
             self.push_proposal_id(proposal_id);
+        }
+        if let Some(Neighbours { give_to, receive_from }) = neighbours {
+            self.fields.extend([give_to.0, receive_from.0]);
         }
         let key = build_fill_key(fill.offer_id.slot(), fill.member_id, self.revision);
         self.insert_entry(

@@ -52,7 +52,7 @@ impl Default for SlotHashes {
 }
 
 fn compute_entry_hash(entry: &HistoryEntry<'_>) -> u64 {
-    let HistoryEntry { key, revision, time_ms, kind, fields, text, .. } = *entry;
+    let HistoryEntry { key, revision, time_ms, kind, text, .. } = *entry;
     let prefix = u64::from(kind) << 24 | u64::from(key.table) << 16 | u64::from(key.slot);
     const { assert!(cfg!(target_endian = "little"), "stored hashes cover little-endian words") };
     let hash = xxh3_64(bytemuck::bytes_of(&[
@@ -61,7 +61,7 @@ fn compute_entry_hash(entry: &HistoryEntry<'_>) -> u64 {
         key.low,
         revision,
         time_ms,
-        xxh3_64(bytemuck::cast_slice(fields)),
+        xxh3_64(bytemuck::cast_slice(crate::encoding::get_hashed_fields(entry))),
     ]));
     if text.is_empty() { hash } else { xxh3_64_with_seed(text, hash) }
 }

@@ -1,10 +1,10 @@
 //! Pages of fills and receipts.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
-use folkring_book::{MemberFill, Revision, Slot, UnixMillis};
-use folkring_storage::{HistoryEntry, HistoryView};
+use folkring_book::{MemberFill, Receipt, Revision, Slot, UnixMillis};
+use folkring_storage::{HistoryEntry, HistoryKey, HistoryView};
 use folkring_wire::map::SlotSet;
 use folkring_wire::query::{Scan, ScanCursor, ScanItems, ShardReply, get_slot_start};
 
@@ -148,6 +148,40 @@ fn read_fills_by_revision(history: &HistoryReader, revision: Revision, scan: Sca
     Ok((fills.items.into_values().collect(), next_cursor))
 }
 
+/// One range of keys for each group of `slots`, in a `table` that is ordered by revision.
+fn list_group_ranges(
+    table: Table,
+    slots: &SlotSet,
+    first_revision: Revision,
+    last_revision: Revision,
+) -> Vec<RangeInclusive<HistoryKey>> {
+    let mut group_slots = Vec::from_iter(slots.iter());
+    group_slots.dedup_by_key(|slot| slot.0 / SLOTS_PER_GROUP);
+    let build_range =
+        |slot| table.build_key(slot, first_revision.0, 0)..=table.build_key(slot, last_revision.0, u64::MAX);
+    group_slots.into_iter().map(build_range).collect()
+}
+
+/// Returns the receipts in `slots` that have one of `revisions`, which ascend. It scans all receipts between those.
+pub fn find_receipts(
+    history: &HistoryReader,
+    slots: &SlotSet,
+    revisions: &[Revision],
+) -> ReadResult<Vec<Receipt>> {
+    let mut receipts = Vec::new();
+    let Some((&first, &last)) = revisions.first().zip(revisions.last()) else { return Ok(receipts) };
+    let view = history.select_revisions(slots, &(first.0..=last.0))?;
+    view.scan_ranges(&list_group_ranges(Table::Receipts, slots, first, last), |entry| {
+        if revisions.binary_search(&Revision(entry.revision)).is_ok()
+            && slots.contains(parse_key(entry.key).0)
+        {
+            receipts.push(decode_receipt(entry));
+        }
+        ControlFlow::<()>::Continue(())
+    })?;
+    Ok(receipts)
+}
+
 /// Lists up to `limit` entries of `slots` in a `table` that is ordered by revision, after `after_revision` and up to
 /// `revision`. Also returns the revision up to which the list is complete.
 pub fn list_by_revision<T>(
@@ -161,12 +195,7 @@ pub fn list_by_revision<T>(
         return Ok((Vec::new(), revision));
     }
     let (view, last_revision) = history.select_window(slots, after_revision.next()..=revision)?;
-    let mut group_slots = Vec::from_iter(slots.iter());
-    group_slots.dedup_by_key(|slot| slot.0 / SLOTS_PER_GROUP);
-    let build_range = |slot| {
-        table.build_key(slot, after_revision.next().0, 0)..=table.build_key(slot, last_revision.0, u64::MAX)
-    };
-    let ranges: Vec<_> = group_slots.into_iter().map(build_range).collect();
+    let ranges = list_group_ranges(table, slots, after_revision.next(), last_revision);
     let mut entries = LowestItems::new(limit);
     let insert_entry = |entries: &mut LowestItems<_, _>, entry: HistoryEntry<'_>| {
         !slots.contains(parse_key(entry.key).0) || entries.insert(entry.revision, || decode_entry(entry))

@@ -42,7 +42,7 @@ pub fn convert_entry(store: &mut HistoryStore, hashes: &mut SlotHashes, entry: V
         Table::ClosedOffers => writer.insert_closed_offer(&decode_record(rest)),
         Table::Fills => {
             let (fill, has_proposal_id): (Fill, bool) = take_value(&mut rest);
-            writer.insert_fill(&fill, has_proposal_id.then_some(rest));
+            writer.insert_fill(&fill, has_proposal_id.then_some(rest), None);
         }
         // A receipt repeated its loop's result.
         Table::Receipts | Table::OwnerFills | Table::IdIndex => {}

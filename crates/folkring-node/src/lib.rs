@@ -47,8 +47,8 @@ use self::faults::FaultInjector;
 use crate::logging::start_logging;
 
 const MAX_GATEWAY_WORKER_COUNT: usize = 6;
-/// Takes 128 KiB of kernel memory.
-const DESCRIPTOR_TABLE_SIZE: u64 = 1 << 14;
+/// Takes 256 KiB of kernel memory.
+const DESCRIPTOR_TABLE_SIZE: u64 = 1 << 15;
 
 /// Runs the node `node_id` of `machine` as a child of `supervisor_pid`. Returns only if it cannot start.
 /// `open_archive` receives the location of the history archive, if the cluster has one.

@@ -1,7 +1,7 @@
 //! Applies committed transactions. The certifier has decided them, so this only stores their effects.
 
 use folkring_book::store::{InvariantError, OfferRecord, OfferStore, Progress};
-use folkring_book::{Fill, KeyHash, Revision, UnixMillis};
+use folkring_book::{Fill, KeyHash, Neighbours, Revision, UnixMillis};
 use folkring_history::encoding::EntryWriter;
 use folkring_history::keys::build_result_key;
 use folkring_wire::batch::{
@@ -190,11 +190,12 @@ fn apply_changes(
                 give_quantity: change.fill_quantity,
                 ..Fill::default()
             };
-            writer.insert_fill(&fill, None);
+            writer.insert_fill(&fill, None, None);
         } else if let Some(cleared_loop) = &cleared_loop {
             let fill =
                 build_fill(&cleared_loop.legs, leg_index, |index| transaction.changes[index].to_spend());
-            writer.insert_fill(&fill, Some(cleared_loop.proposal_id));
+            let neighbours = Neighbours::from_legs(&cleared_loop.legs, leg_index, |leg| leg.member_id);
+            writer.insert_fill(&fill, Some(cleared_loop.proposal_id), Some(neighbours));
         }
     }
     Ok(())

@@ -5,7 +5,7 @@ use folkring_book::{OfferId, Revision, Slot};
 use folkring_compact::{Encoder, MAX_ROW_COUNT};
 use folkring_history::decoding::decode_closed_offer;
 use folkring_history::keys::build_closed_offer_key;
-use folkring_history::listing::{read_all_fills, read_receipts};
+use folkring_history::listing::{find_receipts, read_all_fills, read_receipts};
 use folkring_history::reader::{HistoryReader, ReadResult};
 use folkring_role::DiskLane;
 use folkring_storage::HistoryEntry;
@@ -37,7 +37,7 @@ impl ShardState {
                 !matches!(scan.table, ScanTable::Fills { .. } | ScanTable::MemberFills(_))
             }
             ShardQuery::Offers(_) | ShardQuery::OffersWithoutWants(_) => true,
-            ShardQuery::Receipts { .. } => false,
+            ShardQuery::Receipts { .. } | ShardQuery::ReceiptsAt { .. } => false,
         };
         if let Some(reply) = self
             .check_restores(revision, &query)
@@ -79,11 +79,18 @@ impl ShardState {
                     read_receipts(history, &slots, after_revision, revision, limit, includes_owner_fills)
                 })
             }
+            ShardQuery::ReceiptsAt { slots, revisions } if slots.is_subset(&self.slots().held) => self
+                .plan_read(DiskLane::Read, move |history| {
+                    let receipts = find_receipts(history, &slots, &revisions)?;
+                    Ok(ShardReply::Receipts { receipts, owner_fills: Vec::new(), last_revision: revision })
+                }),
             ShardQuery::Offers(offer_ids) | ShardQuery::OffersWithoutWants(offer_ids) => {
                 self.refuse_query(required_revision, offer_ids.iter().map(|offer_id| offer_id.slot()))
             }
             ShardQuery::Scan(scan) => self.refuse_query(required_revision, [scan.cursor.slot].into_iter()),
-            ShardQuery::Receipts { .. } => QueryPlan::Reply(ShardReply::Unavailable),
+            ShardQuery::Receipts { .. } | ShardQuery::ReceiptsAt { .. } => {
+                QueryPlan::Reply(ShardReply::Unavailable)
+            }
         }
     }
 

@@ -62,7 +62,7 @@ fn is_bulk_query(query: &ShardQuery) -> bool {
             ..
         }) => *limit > MAX_STEP_ITEM_COUNT,
         // Their reader must keep up with the log, and its gateway paces it.
-        ShardQuery::Receipts { .. } => false,
+        ShardQuery::Receipts { .. } | ShardQuery::ReceiptsAt { .. } => false,
         ShardQuery::Scan(Scan { limit, .. }) => *limit > MAX_INTERACTIVE_ITEM_COUNT,
     }
 }
@@ -72,6 +72,7 @@ fn limit_step(query: &mut ShardQuery) {
     match query {
         ShardQuery::Offers(_)
         | ShardQuery::OffersWithoutWants(_)
+        | ShardQuery::ReceiptsAt { .. }
         | ShardQuery::Scan(Scan { table: ScanTable::OfferColumns, .. }) => {}
         ShardQuery::Scan(Scan { limit, .. }) | ShardQuery::Receipts { limit, .. } => {
             *limit = MAX_STEP_ITEM_COUNT.min(*limit)
@@ -97,7 +98,7 @@ fn estimate_cost(query: &ShardQuery) -> usize {
     32 + match query {
         ShardQuery::Offers(offer_ids) | ShardQuery::OffersWithoutWants(offer_ids) => offer_ids.len(),
         ShardQuery::Scan(scan) => scan.limit as usize,
-        ShardQuery::Receipts { .. } => 0,
+        ShardQuery::Receipts { .. } | ShardQuery::ReceiptsAt { .. } => 0,
     }
 }
 

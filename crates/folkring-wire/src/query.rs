@@ -134,6 +134,11 @@ pub enum ShardQuery {
     },
     /// Like `Offers`, but every offer in the reply has empty `wants`.
     OffersWithoutWants(Vec<OfferId>),
+    /// The receipts of `revisions`, which ascend, whose proposal ids are in `slots`. The reply is `Receipts`, in any order.
+    ReceiptsAt {
+        slots: crate::map::SlotSet,
+        revisions: Vec<Revision>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -80,6 +80,23 @@ pub fn format_offers(offers: &[v1::Offer]) -> String {
     )
 }
 
+pub fn format_change(change: &v1::OfferChange) -> String {
+    let progress = format!(
+        "revision {}  offer {}  {:9}  filled {}",
+        change.version,
+        change.offer_id,
+        change.status().as_str_name(),
+        change.filled_quantity
+    );
+    let Some(quantity) = change.quantity else { return progress };
+    format!(
+        "{progress} of {quantity}  member {} gives good {} for {}",
+        change.member_id(),
+        change.give_good(),
+        format_wants(&change.wants)
+    )
+}
+
 pub fn format_fills(fills: &[v1::FillRecord]) -> String {
     let rows = fills.iter().map(|fill| {
         let v1::FillRecord { revision, member_id, offer_id, give_quantity, give_good, .. } = fill;
@@ -87,8 +104,10 @@ pub fn format_fills(fills: &[v1::FillRecord]) -> String {
             0 => "(owner's fill)".to_owned(),
             quantity => format!("{quantity} of good {}", fill.receive_good),
         };
+        let [recipient, sender] = [(" to", fill.give_to_member_id), (" from", fill.receive_from_member_id)]
+            .map(|(word, member_id)| member_id.map(|member_id| format!("{word} {member_id}")).unwrap_or_default());
         format!(
-            "{revision}\t{}\t{member_id}\t{offer_id}\t{give_quantity} of good {give_good}\t{received}\t{}\t{}",
+            "{revision}\t{}\t{member_id}\t{offer_id}\t{give_quantity} of good {give_good}{recipient}\t{received}{sender}\t{}\t{}",
             format_timestamp(fill.committed_at),
             fill.proposal_id.escape_debug(),
             fill.client_reference.escape_debug()

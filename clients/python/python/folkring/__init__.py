@@ -7,6 +7,7 @@ from ._errors import FolkringError, RefusedError, RejectedError, UnknownOutcomeE
 from ._finder import AsyncLoopFinder, LoopFinder
 from ._models import (
     ChangeEvent,
+    Controls,
     Fill,
     FillPage,
     FillRecord,
@@ -20,6 +21,7 @@ from ._models import (
     Outcome,
     PutResult,
     Receipt,
+    TraderStatistics,
     Want,
     WriteResult,
 )
@@ -48,6 +50,7 @@ __all__ = [
     "CancelAll",
     "ChangeEvent",
     "Client",
+    "Controls",
     "Edit",
     "Fill",
     "FillPage",
@@ -72,6 +75,7 @@ __all__ = [
     "Receipt",
     "RefusedError",
     "RejectedError",
+    "TraderStatistics",
     "UnknownOutcomeError",
     "VersionCheck",
     "Want",

@@ -10,6 +10,7 @@ from ._calls import CallFactory, ConnectOptions, encode_goods, prepare_connectio
 from ._finder import AsyncLoopFinder
 from ._models import (
     ChangeEvent,
+    Controls,
     FillPage,
     FillStreamPage,
     FleetStatistics,
@@ -18,6 +19,7 @@ from ._models import (
     Order,
     Receipt,
     StatusFilter,
+    TraderStatistics,
     WriteResult,
 )
 from ._operations import Operation
@@ -97,6 +99,30 @@ class AsyncClient:
     async def get_fleet_statistics(self) -> list[FleetStatistics]:
         return await self._calls.get_fleet_statistics().run_async()
 
+    async def get_trader_statistics(self) -> list[TraderStatistics]:
+        return await self._calls.get_trader_statistics().run_async()
+
+    async def get_controls(self) -> Controls:
+        return await self._calls.get_controls().run_async()
+
+    async def halt_market(self) -> None:
+        await self._calls.change_controls("halt_market").run_async()
+
+    async def resume_market(self) -> None:
+        await self._calls.change_controls("resume_market").run_async()
+
+    async def suspend_member(self, member_id: int) -> None:
+        await self._calls.change_controls("suspend_member", member_id=member_id).run_async()
+
+    async def resume_member(self, member_id: int) -> None:
+        await self._calls.change_controls("resume_member", member_id=member_id).run_async()
+
+    async def set_write_quota(self, subject: str, writes_per_s: int | None) -> None:
+        await self._calls.set_quota("writes_per_s", writes_per_s, subject=subject).run_async()
+
+    async def set_open_offer_quota(self, open_offers_per_member: int | None) -> None:
+        await self._calls.set_quota("open_offers_per_member", open_offers_per_member).run_async()
+
     async def follow_receipts(self, after_revision: int = 0) -> AsyncIterator[Receipt]:
         while True:
             page = await self._calls.wait_for_receipts(after_revision).run_async()
@@ -114,6 +140,14 @@ class AsyncClient:
         self, after_revision: int | None = None, *, goods: Iterable[int] | None = None
     ) -> AsyncIterator[ChangeEvent]:
         feed = self._calls.connection.open_feed(after_revision, encode_goods(goods))
+        while True:
+            for event in await wait_for_events(feed).run_async():
+                yield event
+
+    async def follow_member_events(
+        self, member_id: int, after_revision: int | None = None
+    ) -> AsyncIterator[ChangeEvent]:
+        feed = self._calls.connection.open_member_feed(member_id, after_revision)
         while True:
             for event in await wait_for_events(feed).run_async():
                 yield event

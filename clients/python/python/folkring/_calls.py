@@ -12,6 +12,7 @@ import msgspec
 from ._awaiting import await_call
 from ._models import (
     ChangeEvent,
+    Controls,
     FillPage,
     FillStreamPage,
     FleetStatistics,
@@ -20,9 +21,10 @@ from ._models import (
     Order,
     ReceiptPage,
     StatusFilter,
+    TraderStatistics,
     WriteResult,
 )
-from ._native import Call, ChangeFeed, Connection
+from ._native import Call, ChangeFeed, Connection, MemberFeed
 from ._operations import Operation
 
 T = TypeVar("T")
@@ -60,7 +62,7 @@ def prepare_connection(endpoints: str | Sequence[str] | None, options: ConnectOp
 
 
 class _ReadRequest(TypedDict, total=False):
-    """The fields of all reads."""
+    """The fields of all reads and commands."""
 
     offer_ids: list[int]
     goods: list[int]
@@ -74,6 +76,9 @@ class _ReadRequest(TypedDict, total=False):
     page_token: str
     status: str
     order: str
+    subject: str
+    writes_per_s: int
+    open_offers_per_member: int
 
 
 def _check_types(path: str, value: object, expected_type: Any) -> None:
@@ -166,6 +171,19 @@ class CallFactory:
     def get_fleet_statistics(self) -> JsonCall[list[FleetStatistics]]:
         return self._prepare_read("get_fleet_statistics", None, list[FleetStatistics])
 
+    def get_trader_statistics(self) -> JsonCall[list[TraderStatistics]]:
+        return self._prepare_read("get_trader_statistics", None, list[TraderStatistics])
+
+    def get_controls(self) -> JsonCall[Controls]:
+        return self._prepare_read("get_controls", {}, Controls)
+
+    def change_controls(self, name: str, **fields: object) -> JsonCall[object]:
+        return self._prepare_read(name, fields, object)
+
+    def set_quota(self, name: str, limit: int | None, **fields: object) -> JsonCall[object]:
+        quota = {f"clear_{name}": True} if limit is None else {name: limit}
+        return self.change_controls("set_quota", **quota, **fields)
+
     def wait_for_receipts(self, after_revision: int) -> JsonCall[ReceiptPage]:
         return self._prepare_read("wait_for_receipts", after_revision, ReceiptPage)
 
@@ -182,5 +200,5 @@ def encode_goods(goods: Iterable[int] | None) -> list[int]:
     return encoded
 
 
-def wait_for_events(feed: ChangeFeed) -> JsonCall[list[ChangeEvent]]:
+def wait_for_events(feed: ChangeFeed | MemberFeed) -> JsonCall[list[ChangeEvent]]:
     return JsonCall(feed.wait_for_events(), list[ChangeEvent])

@@ -9,6 +9,7 @@ from ._calls import CallFactory, ConnectOptions, encode_goods, prepare_connectio
 from ._finder import LoopFinder
 from ._models import (
     ChangeEvent,
+    Controls,
     FillPage,
     FillStreamPage,
     FleetStatistics,
@@ -17,6 +18,7 @@ from ._models import (
     Order,
     Receipt,
     StatusFilter,
+    TraderStatistics,
     WriteResult,
 )
 from ._operations import Operation
@@ -103,6 +105,38 @@ class Client:
         """Return the caller's win rate, rejection reasons and feed lag; an admin gets every fleet's."""
         return self._calls.get_fleet_statistics().run_blocking()
 
+    def get_trader_statistics(self) -> list[TraderStatistics]:
+        """Return the caller's write counts; an admin gets every trader's."""
+        return self._calls.get_trader_statistics().run_blocking()
+
+    def get_controls(self) -> Controls:
+        """Return the halt, the suspended members and the quotas, to an admin or a monitor."""
+        return self._calls.get_controls().run_blocking()
+
+    def halt_market(self) -> None:
+        """Once this returns, only cancels and expiries commit. Like the next five, it needs an admin."""
+        self._calls.change_controls("halt_market").run_blocking()
+
+    def resume_market(self) -> None:
+        """End a halt."""
+        self._calls.change_controls("resume_market").run_blocking()
+
+    def suspend_member(self, member_id: int) -> None:
+        """Once this returns, the member has no open offer, and can only cancel."""
+        self._calls.change_controls("suspend_member", member_id=member_id).run_blocking()
+
+    def resume_member(self, member_id: int) -> None:
+        """End a suspension."""
+        self._calls.change_controls("resume_member", member_id=member_id).run_blocking()
+
+    def set_write_quota(self, subject: str, writes_per_s: int | None) -> None:
+        """Limit a subject's writes, except cancels. 0 pauses the subject, and None removes the limit."""
+        self._calls.set_quota("writes_per_s", writes_per_s, subject=subject).run_blocking()
+
+    def set_open_offer_quota(self, open_offers_per_member: int | None) -> None:
+        """Limit the open offers of every member. None removes the limit."""
+        self._calls.set_quota("open_offers_per_member", open_offers_per_member).run_blocking()
+
     def follow_receipts(self, after_revision: int = 0) -> Iterator[Receipt]:
         """Yield each receipt after `after_revision` once, in revision order, waiting for new ones."""
         while True:
@@ -125,6 +159,12 @@ class Client:
         With `goods`, the posts and edits of offers that give other goods are omitted.
         """
         feed = self._calls.connection.open_feed(after_revision, encode_goods(goods))
+        while True:
+            yield from wait_for_events(feed).run_blocking()
+
+    def follow_member_events(self, member_id: int, after_revision: int | None = None) -> Iterator[ChangeEvent]:
+        """Like `follow_changes`, for one member's offers. The member's own token may read them."""
+        feed = self._calls.connection.open_member_feed(member_id, after_revision)
         while True:
             yield from wait_for_events(feed).run_blocking()
 

@@ -72,10 +72,12 @@ class Fill(Struct, frozen=True):
     give_quantity: int
     receive_good: int
     receive_quantity: int
+    give_to_member_id: int | None = None
+    receive_from_member_id: int | None = None
 
 
-class FillRecord(Fill, frozen=True):
-    """A fill with its transaction. An owner's fill has `receive_quantity` 0."""
+class FillRecord(Fill, frozen=True, kw_only=True):
+    """A fill with its transaction. An owner's fill has `receive_quantity` 0, and no neighbours."""
 
     revision: int
     proposal_id: str
@@ -110,6 +112,7 @@ class WriteResult(Struct, frozen=True):
     conflicting_revision: int | None = None
     conflicting_offer_id: int | None = None
     put_result: PutResult | None = None
+    retry_after_s: int | None = None
 
     def __post_init__(self) -> None:
         if self.reason == "REASON_UNSPECIFIED":
@@ -205,3 +208,22 @@ class FleetStatistics(Struct, frozen=True):
     reason_counts: dict[str, int]
     feed_lag_revisions: int
     feed_stream_count: int
+
+
+class TraderStatistics(Struct, frozen=True):
+    """The writes of one token subject, summed over all gateways and their restarts."""
+
+    subject: str
+    write_count: int
+    committed_count: int
+    operation_counts: dict[str, int]
+    reason_counts: dict[str, int]
+
+
+class Controls(Struct, frozen=True):
+    """The halt, the suspended members and the quotas. `writes_per_s` is keyed by subject."""
+
+    market_halted: bool
+    suspended_member_ids: tuple[int, ...]
+    writes_per_s: dict[str, int]
+    open_offers_per_member: int | None = None

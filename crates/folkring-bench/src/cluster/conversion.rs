@@ -121,8 +121,16 @@ pub(crate) fn decode_result(tagged: v1::TaggedResult) -> Response {
 }
 
 fn decode_fill(fill: v1::Fill) -> Fill {
-    let v1::Fill { offer_id, version, member_id, give_good, give_quantity, receive_good, receive_quantity } =
-        fill;
+    let v1::Fill {
+        offer_id,
+        version,
+        member_id,
+        give_good,
+        give_quantity,
+        receive_good,
+        receive_quantity,
+        ..
+    } = fill;
     Fill { offer_id, version, member_id, give_good, give_quantity, receive_good, receive_quantity }
 }
 

@@ -28,8 +28,9 @@ function createFillTable(fills, emptyText) {
   const rows = fills.map((fill) => [
     fill.revision, fill.committed_at, fill.offer_id, formatGood(fill.give_quantity, fill.give_good),
     fill.proposal_id ? formatGood(fill.receive_quantity, fill.receive_good) : "owner's fill", fill.proposal_id,
+    fill.give_to_member_id ?? "", fill.receive_from_member_id ?? "",
   ]);
-  return createTable(["Revision", "Time", "Offer", "Gave", "Received", "Proposal"], rows, emptyText);
+  return createTable(["Revision", "Time", "Offer", "Gave", "Received", "Proposal", "To", "From"], rows, emptyText);
 }
 
 export function createReceiptDetails(receipt) {

@@ -6,9 +6,10 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use folkring_api::columns::compact::{Encoder, MAX_ROW_COUNT};
 use folkring_api::{ChangeEvent, v1};
-use folkring_book::{OfferChange, Revision, UnixMillis};
+use folkring_book::{MemberId, OfferChange, OfferId, Revision, UnixMillis};
 use folkring_wire::batch::{CommittedBatch, Transaction};
 use prost::Message;
+use rustc_hash::FxHashSet;
 
 use crate::error::ApiError;
 use crate::feed::encoding::{Encoding, decode_block};
@@ -43,11 +44,20 @@ pub struct Frame {
     pub after_revision: Revision,
     pub last_revision: Revision,
     messages: Messages,
+    member_index: OnceLock<Box<MemberIndex>>,
+}
+
+/// Lets the stream of a member skip a frame without decoding it.
+struct MemberIndex {
+    /// The members of the posts and edits, sorted.
+    member_ids: Box<[MemberId]>,
+    /// The offers of the other changes, sorted by slot.
+    offer_ids: Box<[OfferId]>,
 }
 
 impl Frame {
     fn new(after_revision: Revision, last_revision: Revision, messages: Messages) -> Self {
-        Self { after_revision, last_revision, messages }
+        Self { after_revision, last_revision, messages, member_index: OnceLock::new() }
     }
 
     /// Returns a frame that its first reader encodes, unless `batch` is empty or too large for one frame.
@@ -78,7 +88,7 @@ impl Frame {
         }
     }
 
-    /// Constant, so it omits the later encoding of a deferred frame.
+    /// Constant, so it omits the later encoding of a deferred frame, and the index of members.
     pub fn count_bytes(&self) -> usize {
         size_of::<Self>()
             + match &self.messages {
@@ -92,6 +102,30 @@ impl Frame {
         let message = v1::FeedFrame::decode(self.get_message(visibility).slice(HEADER_BYTES..))
             .expect("the builder encoded it");
         (message.committed_at_ms, decode_block(&message.columns))
+    }
+
+    /// Whether the frame changes an offer of the member, whose open offers are `offer_ids`.
+    pub fn concerns_member(&self, member_id: MemberId, offer_ids: &FxHashSet<OfferId>) -> bool {
+        let index = self.member_index.get_or_init(|| {
+            let (mut member_ids, mut offer_ids) = (Vec::new(), Vec::new());
+            for change in self.decode_changes(Visibility::WithoutReferences).1 {
+                match change {
+                    OfferChange::Whole(offer) => member_ids.push(offer.member_id),
+                    OfferChange::Progress { offer_id, .. } => offer_ids.push(offer_id),
+                }
+            }
+            member_ids.sort_unstable();
+            offer_ids.sort_unstable_by_key(|offer_id| offer_id.slot());
+            Box::new(MemberIndex { member_ids: member_ids.into(), offer_ids: offer_ids.into() })
+        });
+        let slot = member_id.slot();
+        let later_ids =
+            &index.offer_ids[index.offer_ids.partition_point(|offer_id| offer_id.slot() < slot)..];
+        index.member_ids.binary_search(&member_id).is_ok()
+            || later_ids
+                .iter()
+                .take_while(|offer_id| offer_id.slot() == slot)
+                .any(|id| offer_ids.contains(id))
     }
 
     /// Returns the part after `revision`, for a subscriber that starts inside this frame.
@@ -140,14 +174,14 @@ impl Frame {
     }
 }
 
-fn get_version(change: &OfferChange) -> Revision {
+pub(super) fn get_version(change: &OfferChange) -> Revision {
     match change {
         OfferChange::Whole(offer) => offer.version,
         OfferChange::Progress { version, .. } => *version,
     }
 }
 
-fn write_event(text: &mut Vec<u8>, first_line: std::fmt::Arguments, data: &impl serde::Serialize) {
+pub(super) fn write_event(text: &mut Vec<u8>, first_line: std::fmt::Arguments, data: &impl serde::Serialize) {
     write!(text, "{first_line}\ndata: ").expect("writing to a Vec cannot fail");
     serde_json::to_writer(&mut *text, data).expect("events hold only valid enum values and times");
     text.extend(b"\n\n");

@@ -6,11 +6,14 @@
 //! dropped that position too.
 
 mod activity;
+mod backlog_cache;
 mod conversion_cache;
 pub mod encoding;
 mod fan_out;
 mod frame;
 mod frame_interval;
+mod member_dispatcher;
+mod member_events;
 mod publisher;
 mod ring;
 mod subscription;
@@ -28,6 +31,8 @@ pub use self::frame::{FeedFormat, encode_error_event};
 pub use self::publisher::publish_frames;
 
 const MAX_CONCURRENT_LOG_READS: usize = 4;
+/// Further streams of members wait before their first reads, so that thousands do not exceed `max_pending_reads`.
+const MAX_CONCURRENT_MEMBER_STARTS: usize = 256;
 
 pub enum LogEvent {
     /// Batches continue after this revision.
@@ -46,6 +51,9 @@ pub struct Feed {
     /// The frames that current subscribers have taken since the last one was published.
     write_count: AtomicU32,
     log_read_permits: Semaphore,
+    backlog_cache: Mutex<backlog_cache::BacklogCache>,
+    member_dispatcher: Mutex<member_dispatcher::MemberDispatcher>,
+    member_start_permits: Semaphore,
     recent_loops: Mutex<activity::RecentLoops>,
 }
 
@@ -57,6 +65,9 @@ impl Default for Feed {
             conversion_cache: Mutex::default(),
             write_count: AtomicU32::new(0),
             log_read_permits: Semaphore::new(MAX_CONCURRENT_LOG_READS),
+            backlog_cache: Mutex::default(),
+            member_dispatcher: Mutex::default(),
+            member_start_permits: Semaphore::new(MAX_CONCURRENT_MEMBER_STARTS),
             recent_loops: Mutex::default(),
         }
     }

@@ -11,13 +11,14 @@ use std::time::Duration;
 use async_stream::try_stream;
 use bytes::Bytes;
 use folkring_api::v1::{self, Reason};
-use folkring_book::{Revision, UnixMillis};
+use folkring_book::Revision;
 use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_wire::batch::CommittedBatch;
 use futures::Stream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::backlog_cache::BacklogFrame;
 use super::frame::{FeedFormat, Frame, FrameBuilder};
 use super::ring::{Lookup, Ring};
 use crate::Service;
@@ -33,13 +34,14 @@ const MAX_LIVE_LAG: Duration = Duration::from_secs(1);
 /// Encoding a frame of this size as server-sent events is one step.
 const MAX_BACKLOG_FRAME_ROW_COUNT: usize = 1024;
 
-struct Subscription {
+pub(super) struct Subscription {
     service: Arc<Service>,
     caller: Arc<Caller>,
-    ring: watch::Receiver<Ring>,
-    position: Revision,
-    /// Frames read from the log that follow `position`, each with the log time of its last entry.
-    backlog: VecDeque<(Frame, UnixMillis)>,
+    pub ring: watch::Receiver<Ring>,
+    pub position: Revision,
+    /// Frames read from the log that follow `position`.
+    backlog: VecDeque<BacklogFrame>,
+    shares_backlog: bool,
     /// The age of the last frame when it was read.
     lag: Duration,
     /// While the subscriber is catching up: the time by which pacing must have let it become current.
@@ -62,9 +64,14 @@ impl Service {
             (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.feed_stream_count));
         let visibility = Visibility::for_caller(&caller, request.include_client_references);
         self.confirm_caller(&caller).await?;
-        let mut subscription =
-            Subscription::open(self.clone(), caller.clone(), request.after_revision.map(Revision), format)
-                .await?;
+        let mut subscription = Subscription::open(
+            self.clone(),
+            caller.clone(),
+            request.after_revision.map(Revision),
+            format,
+            false,
+        )
+        .await?;
         let reported_position = caller.fleet.track_feed_position(subscription.position);
         Ok(try_stream! {
             let _guards = guards;
@@ -88,11 +95,12 @@ impl Service {
 }
 
 impl Subscription {
-    async fn open(
+    pub async fn open(
         service: Arc<Service>,
         caller: Arc<Caller>,
         after_revision: Option<Revision>,
         format: FeedFormat,
+        shares_backlog: bool,
     ) -> ApiResult<Self> {
         let position = match after_revision {
             Some(revision) => revision,
@@ -108,6 +116,7 @@ impl Subscription {
             ring,
             position,
             backlog: VecDeque::new(),
+            shares_backlog,
             lag: Duration::ZERO,
             catch_up_deadline: None,
             heartbeat_count,
@@ -121,7 +130,7 @@ impl Subscription {
     }
 
     /// Encodes the frame that was read last, and waits until it may be sent.
-    async fn pace_frame(&mut self, encode_frame: impl FnOnce() -> Bytes) -> Bytes {
+    pub async fn pace_frame(&mut self, encode_frame: impl FnOnce() -> Bytes) -> Bytes {
         if self.lag <= MAX_LIVE_LAG {
             self.catch_up_deadline = None;
             self.service.feed.write_count.fetch_add(1, Relaxed);
@@ -141,6 +150,12 @@ impl Subscription {
     }
 
     async fn read_frame(&mut self) -> ApiResult<Arc<Frame>> {
+        let (position, frame) = self.read_whole_frame().await?;
+        Ok(if frame.after_revision == position { frame } else { Arc::new(frame.split_after(position)) })
+    }
+
+    /// Returns the previous position, and the next frame, which can start before it.
+    pub async fn read_whole_frame(&mut self) -> ApiResult<(Revision, Arc<Frame>)> {
         self.lag = Duration::ZERO;
         let frame = loop {
             if let Some(frame) = self.find_frame().await? {
@@ -151,9 +166,8 @@ impl Subscription {
             }
             self.service.feed.fan_out.wait_for_change(&mut self.ring).await;
         };
-        assert_eq!(frame.after_revision, self.position, "the feed must have no gap");
-        self.position = frame.last_revision;
-        Ok(frame)
+        assert!(frame.after_revision <= self.position, "the feed must have no gap");
+        Ok((std::mem::replace(&mut self.position, frame.last_revision), frame))
     }
 
     async fn find_frame(&mut self) -> ApiResult<Option<Arc<Frame>>> {
@@ -162,12 +176,7 @@ impl Subscription {
             match lookup {
                 Lookup::Frame { frame, added_at } => {
                     self.lag = added_at.elapsed();
-                    let is_whole = frame.after_revision == self.position;
-                    return Ok(Some(if is_whole {
-                        frame
-                    } else {
-                        Arc::new(frame.split_after(self.position))
-                    }));
+                    return Ok(Some(frame));
                 }
                 Lookup::Current | Lookup::TooNew => return Ok(None),
                 Lookup::TooOld => self.read_log().await.map_err(describe_lag_error)?,
@@ -176,11 +185,11 @@ impl Subscription {
         let Some((frame, log_time)) = self.backlog.pop_front() else { return Ok(None) };
         let current_log_time = self.service.core.estimate_log_time().unwrap_or(log_time);
         self.lag = Duration::from_millis(current_log_time.saturating_sub(log_time));
-        Ok(Some(Arc::new(frame)))
+        Ok(Some(frame))
     }
 
     /// Returns whether a heartbeat has occurred since the last call.
-    fn take_heartbeat(&mut self) -> ApiResult<bool> {
+    pub fn take_heartbeat(&mut self) -> ApiResult<bool> {
         let ring = self.ring.borrow();
         let is_new =
             std::mem::replace(&mut self.heartbeat_count, ring.heartbeat_count) != ring.heartbeat_count;
@@ -197,7 +206,19 @@ impl Subscription {
     }
 
     async fn read_log(&mut self) -> ApiResult<()> {
-        let _permit = self.service.feed.log_read_permits.acquire().await;
+        let feed = &self.service.feed;
+        let find_shared_frame = || {
+            self.shares_backlog.then(|| feed.backlog_cache.lock().find_frame_after(self.position)).flatten()
+        };
+        // The streams that wait for a permit mostly need the frames that its holder is reading.
+        let _permit = match find_shared_frame() {
+            None => Some(feed.log_read_permits.acquire().await),
+            Some(_) => None,
+        };
+        if let Some(frame) = find_shared_frame() {
+            self.backlog.push_back(frame);
+            return Ok(());
+        }
         let batches = match self
             .service
             .core
@@ -220,12 +241,15 @@ impl Subscription {
         // The gateway's map lacks any revocation in the part of the log that it has not received.
         if self.backlog.back().map(|(frame, _)| frame.last_revision) > self.ring.borrow().last_revision {
             self.service.confirm_caller(&self.caller).await?;
+        } else if self.shares_backlog {
+            let mut cache = feed.backlog_cache.lock();
+            self.backlog.iter().for_each(|frame| cache.insert_frame(frame));
         }
         Ok(())
     }
 }
 
-async fn build_frames(after_revision: Revision, batches: &[CommittedBatch]) -> VecDeque<(Frame, UnixMillis)> {
+async fn build_frames(after_revision: Revision, batches: &[CommittedBatch]) -> VecDeque<BacklogFrame> {
     assert!(
         batches.first().is_none_or(|batch| batch.previous.revision <= after_revision),
         "the log must have no gap"
@@ -235,13 +259,13 @@ async fn build_frames(after_revision: Revision, batches: &[CommittedBatch]) -> V
         for transaction in batch.decode_transactions() {
             builder.push_transaction(&transaction, batch.log_time);
             if builder.count_rows() >= MAX_BACKLOG_FRAME_ROW_COUNT {
-                frames.push_back((builder.take_frame(), batch.log_time));
+                frames.push_back((Arc::new(builder.take_frame()), batch.log_time));
                 tokio::task::yield_now().await;
             }
         }
     }
     if let Some(batch) = batches.last().filter(|_| builder.has_transactions()) {
-        frames.push_back((builder.take_frame(), batch.log_time));
+        frames.push_back((Arc::new(builder.take_frame()), batch.log_time));
     }
     frames
 }

@@ -45,16 +45,6 @@ fn decode_time_bound(field: &str, time: Option<Timestamp>) -> ApiResult<Option<U
     ))
 }
 
-pub(super) fn list_loop_fills(receipt: &Receipt) -> impl Iterator<Item = MemberFill> {
-    let &Receipt { revision, committed_at, ref proposal_id, .. } = receipt;
-    receipt.fills.iter().map(move |&fill| MemberFill {
-        fill,
-        revision,
-        proposal_id: Some(proposal_id.clone()),
-        committed_at,
-    })
-}
-
 impl Service {
     pub async fn list_member_fills(
         &self,
@@ -118,7 +108,7 @@ impl Service {
             (Revision(request.after_revision), resolve_page_size(request.page_size));
         let (receipts, mut fills, mut last_revision) =
             self.read_receipts(after_revision, limit, true).await?;
-        fills.extend(receipts.iter().flat_map(list_loop_fills));
+        fills.extend(receipts.iter().flat_map(Receipt::list_member_fills));
         fills.sort_by_key(|fill| fill.revision);
         if let Some(last_fill) = fills.get(limit as usize - 1) {
             last_revision = last_fill.revision;
@@ -165,9 +155,10 @@ impl Service {
         &self,
         caller: &Caller,
         urgency: Urgency,
-        fills: Vec<MemberFill>,
+        mut fills: Vec<MemberFill>,
         references: References,
     ) -> ApiResult<Vec<v1::FillRecord>> {
+        self.add_neighbours(&mut fills).await?;
         let encode_fill = move |record: MemberFill| {
             let (client_reference, offer_key) =
                 references.get(&record.fill.offer_id).cloned().unwrap_or_default();

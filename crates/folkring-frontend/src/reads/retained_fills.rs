@@ -4,13 +4,12 @@
 //! revision order and has each loop on one page, so it can continue however far the fill horizon has advanced.
 
 use folkring_api::v1;
-use folkring_book::{MemberFill, Revision, Slot};
+use folkring_book::{MemberFill, Receipt, Revision, Slot};
 use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_wire::map::TimeFloors;
 use folkring_wire::query::{Scan, ScanCursor, ScanTable};
 use rustc_hash::FxHashSet;
 
-use super::fills::list_loop_fills;
 use crate::Service;
 use crate::auth::Caller;
 use crate::background::Urgency;
@@ -122,7 +121,7 @@ impl Service {
                 Ok(ReadResponse::Receipts { receipts, owner_fills: mut fills, last_revision })
                     if last_revision > after_revision =>
                 {
-                    fills.extend(receipts.iter().flat_map(list_loop_fills));
+                    fills.extend(receipts.iter().flat_map(Receipt::list_member_fills));
                     fills.sort_by_key(|record| record.revision);
                     return Ok((fills, last_revision));
                 }

@@ -9,12 +9,10 @@ use folkring_api::v1::Reason;
 use folkring_book::Subject;
 use folkring_host::files::write_unsynced_file;
 use folkring_host::transport::frame::{FrameWriter, decode_frames};
+use folkring_statistics::{Exchange, FirstLedger, Ledger, Statistics, StatisticsMessage};
 use folkring_wire::NodeId;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::exchange::Exchange;
-use super::message::{Statistics, StatisticsMessage};
-use super::totals::{FirstLedger, Ledger};
 use crate::core_link::CoreView;
 use crate::error::{ApiError, ApiResult};
 use crate::fleets::FleetRegistry;
@@ -76,8 +74,13 @@ pub fn create_task(
     let (output_sender, outputs) = mpsc::channel(MAX_QUEUED_MESSAGE_COUNT);
     let task = async move {
         let path = node_directory.join(LEDGER_FILE_NAME);
-        let mut exchange =
-            Exchange::new(Instant::now(), node_id, rand::random(), fleets, read_ledger(&node_directory));
+        let mut exchange = Exchange::new(
+            Instant::now(),
+            node_id,
+            rand::random(),
+            move || fleets.read_statistics(),
+            read_ledger(&node_directory),
+        );
         let saved_ledger = watch::Sender::new(exchange.completed_ledger().clone());
         tokio::spawn(save_ledgers(path.into(), saved_ledger.subscribe()));
         while !output_sender.is_closed() {

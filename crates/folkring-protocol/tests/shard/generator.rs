@@ -122,14 +122,9 @@ impl Generator {
         self.open_offers.extend(offer.state.is_open().then(|| offer.clone()));
     }
 
-    fn record_fill(&mut self, fill: Fill, proposal_id: Option<RequestId>) {
+    fn record_fills(&mut self, fills: impl IntoIterator<Item = MemberFill>) {
         if let Some(model) = &mut self.model {
-            model.fills.push(MemberFill {
-                fill,
-                revision: self.position.revision,
-                proposal_id,
-                committed_at: self.log_time,
-            });
+            model.fills.extend(fills);
         }
     }
 
@@ -182,7 +177,14 @@ impl Generator {
                     give_quantity: quantity,
                     ..Fill::default()
                 };
-                self.record_fill(fill, None);
+                let (revision, committed_at) = (self.position.revision, self.log_time);
+                self.record_fills([MemberFill {
+                    fill,
+                    revision,
+                    proposal_id: None,
+                    committed_at,
+                    neighbours: None,
+                }]);
                 Some(Detail::OwnerFill)
             }
             StateOperation::Cancel => Some(Detail::Cancel { offer_id, is_reopenable: false }),
@@ -216,7 +218,7 @@ impl Generator {
         let detail = Detail::Loop { body: &encode_value(&body) };
         let spends = changes.iter().map(Change::to_spend);
         let receipt = body.into_receipt(self.position.revision, self.log_time, spends);
-        receipt.fills.iter().for_each(|&fill| self.record_fill(fill, Some(receipt.proposal_id.clone())));
+        self.record_fills(receipt.list_member_fills());
         let slot = Slot::from_hash(self.random.random());
         self.log_transaction(slot, &changes, detail, Effect::Receipt(receipt));
     }

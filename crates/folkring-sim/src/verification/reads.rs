@@ -151,6 +151,16 @@ fn verify_fills(
     fills: &[MemberFill],
     is_selected: impl Fn(&Offer) -> bool,
 ) {
+    for entry in fills {
+        let receipt =
+            log.find_transaction(entry.revision).and_then(|transaction| transaction.receipt.as_ref());
+        let members =
+            Vec::from_iter(receipt.iter().flat_map(|receipt| &receipt.fills).map(|fill| fill.member_id));
+        let expected = (members.iter().position(|&member_id| member_id == entry.fill.member_id))
+            .map(|index| [1, members.len() - 1].map(|offset| members[(index + offset) % members.len()]));
+        let actual = entry.neighbours.map(|neighbours| [neighbours.give_to, neighbours.receive_from]);
+        assert_eq!(actual, expected, "the neighbours of {entry:?} in read {read_id} differ from the log");
+    }
     let mut actual = Vec::from_iter(
         fills.iter().map(|entry| (entry.fill.offer_id, entry.revision, entry.fill.give_quantity)),
     );

@@ -32,6 +32,8 @@ pub enum MemberCommand {
     Suspend(Members),
     /// End the members' suspensions
     Resume(Members),
+    /// Print the changes of a member's offers as they commit
+    Events(super::member_events::Arguments),
 }
 
 #[derive(clap::Subcommand)]
@@ -82,9 +84,11 @@ pub fn run_market(command: MarketCommand, globals: &Globals) -> Result<()> {
 }
 
 pub fn run_member(command: MemberCommand, globals: &Globals) -> Result<()> {
-    let is_suspension = matches!(command, MemberCommand::Suspend(_));
-    let (MemberCommand::Suspend(Members { member_ids }) | MemberCommand::Resume(Members { member_ids })) =
-        command;
+    let (member_ids, is_suspension) = match command {
+        MemberCommand::Suspend(members) => (members.member_ids, true),
+        MemberCommand::Resume(members) => (members.member_ids, false),
+        MemberCommand::Events(arguments) => return super::member_events::run(arguments, globals),
+    };
     let map_version = run_with_client(globals, async |client| {
         let change_member = async |&member_id| {
             let request = v1::MemberRequest { member_id, ..Default::default() };

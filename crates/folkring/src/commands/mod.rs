@@ -11,6 +11,7 @@ mod export;
 mod fleets;
 mod import;
 mod machine;
+mod member_events;
 mod node;
 mod offer;
 mod propose;
@@ -68,7 +69,7 @@ pub enum Command {
     /// Halt and resume trade, or show the controls
     #[command(subcommand)]
     Market(controls::MarketCommand),
-    /// Suspend and resume members
+    /// Suspend and resume members, or follow one member's offers
     #[command(subcommand)]
     Member(controls::MemberCommand),
     /// Limit the rate of writes and the number of open offers

@@ -12,6 +12,7 @@ mod keyed_offers;
 mod large_offers;
 mod limits;
 mod listings;
+mod members;
 mod operations;
 mod reads;
 mod revocation;

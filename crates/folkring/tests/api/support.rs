@@ -150,33 +150,32 @@ impl Api {
             .header("Authorization", format!("Bearer {}", self.token))
     }
 
+    pub fn build_post(&self, path: &str) -> ureq::RequestBuilder<ureq::typestate::WithBody> {
+        self.agent
+            .post(format!("{}{path}", self.endpoint))
+            .header("Authorization", format!("Bearer {}", self.token))
+    }
+
     pub fn get(&self, path: &str) -> Reply {
         self.build_get(path).call().unwrap().into()
     }
 
     pub fn post(&self, path: &str, body: impl ToString) -> Reply {
-        self.send_body(self.agent.post(format!("{}{path}", self.endpoint)), body)
+        self.build_post(path).send(body.to_string()).unwrap().into()
     }
 
     pub fn put(&self, path: &str, body: impl ToString) -> Reply {
-        self.send_body(self.agent.put(format!("{}{path}", self.endpoint)), body)
-    }
-
-    /// `path` names the member and the key. The terms are those of [`create_post`].
-    pub fn put_offer(&self, path: &str, overrides: Value) -> Reply {
-        self.put(path, create_post(merge_fields(json!({ "member_id": null }), overrides)))
-    }
-
-    fn send_body(
-        &self,
-        request: ureq::RequestBuilder<ureq::typestate::WithBody>,
-        body: impl ToString,
-    ) -> Reply {
+        let request = self.agent.put(format!("{}{path}", self.endpoint));
         request
             .header("Authorization", format!("Bearer {}", self.token))
             .send(body.to_string())
             .unwrap()
             .into()
+    }
+
+    /// `path` names the member and the key. The terms are those of [`create_post`].
+    pub fn put_offer(&self, path: &str, overrides: Value) -> Reply {
+        self.put(path, create_post(merge_fields(json!({ "member_id": null }), overrides)))
     }
 
     pub fn post_offer(&self, overrides: Value) -> Value {

@@ -8,6 +8,7 @@ mod backup;
 mod bench;
 mod clocks;
 mod command_line;
+mod controls;
 mod discovery;
 mod disks;
 mod elasticity;

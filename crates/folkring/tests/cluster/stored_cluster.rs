@@ -124,6 +124,17 @@ fn install_fixture(fixture: &ClusterDirectory) -> LocalCluster {
     cluster
 }
 
+/// Releases up to 0.2.0 returned receipts without these fields.
+fn add_neighbours(result: &mut Value) {
+    let Some(Value::Array(fills)) = result.pointer_mut("/receipt/fills") else { return };
+    let (member_ids, count) =
+        (Vec::from_iter(fills.iter().map(|fill| fill["member_id"].clone())), fills.len());
+    for (index, fill) in fills.iter_mut().enumerate() {
+        fill["give_to_member_id"] = member_ids[(index + 1) % count].clone();
+        fill["receive_from_member_id"] = member_ids[(index + count - 1) % count].clone();
+    }
+}
+
 fn start_and_verify_cluster(cluster: &LocalCluster, results_path: &Path) {
     // A later map derives from the one in the stored log, so it names the fixture's ports and not these.
     let api = Api::for_gateway(cluster, 0);
@@ -131,7 +142,8 @@ fn start_and_verify_cluster(cluster: &LocalCluster, results_path: &Path) {
     wait_for_status(cluster.directory(), |status| {
         status.is_healthy() && status.slots.as_ref().is_some_and(|slots| slots.moving_slot_count == 0)
     });
-    let expected: Results = read_json(results_path).unwrap();
+    let mut expected: Results = read_json(results_path).unwrap();
+    expected.writes.iter_mut().for_each(|(_, _, result)| add_neighbours(result));
     let revision = api.get_revision();
     for (path, body, result) in &expected.writes {
         assert_eq!(&api.post(path, body).expect_success(), result);
@@ -199,10 +211,22 @@ fn verify_import(cluster: &LocalCluster, expected: &Results) {
 fn verify_offers(api: &Api, expected: &Results) {
     let streamed_fills = read_stream(api, "/v1/fills/stream", "fills", 0);
     assert!(streamed_fills.iter().any(|fill| fill["proposal_id"] == ""));
+    let listed_fills = list_all_pages(api, "/v1/fills?page_size=1000", "fills");
+    assert!(listed_fills.as_array().unwrap().iter().all(|fill| streamed_fills.contains(fill)));
     for (offer, fills) in &expected.offers {
-        // Release 0.1.0 listed fills without this field.
+        // Earlier releases listed fills without these fields. The stream takes the neighbours from the receipts.
         let add_reference = |fill: &Value| {
-            merge_fields(fill.clone(), json!({ "client_reference": offer["client_reference"] }))
+            let mut fill =
+                merge_fields(fill.clone(), json!({ "client_reference": offer["client_reference"] }));
+            let is_same =
+                |other: &&Value| ["revision", "offer_id"].iter().all(|name| other[name] == fill[name]);
+            if let Some(streamed) = streamed_fills.iter().find(is_same).filter(|_| fill["proposal_id"] != "")
+            {
+                for name in ["give_to_member_id", "receive_from_member_id"] {
+                    fill[name] = parse_u64(&streamed[name]).to_string().into();
+                }
+            }
+            fill
         };
         let fills = &Value::from_iter(fills.as_array().unwrap().iter().map(add_reference));
         assert_eq!(&api.get_offer(offer), offer);

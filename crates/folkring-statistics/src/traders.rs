@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::name_reason_counts;
-use crate::fleets::{MAX_LISTED_FLEET_COUNT, REASON_CAPACITY};
-use crate::metrics::OperationKind;
+use crate::OperationKind;
+use crate::{MAX_LISTED_FLEET_COUNT, REASON_CAPACITY};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TraderCounts<T = u64> {

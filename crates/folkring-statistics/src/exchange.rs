@@ -12,7 +12,6 @@ use tokio::sync::oneshot;
 use super::collector::{Collector, Query, REPORT_TIMEOUT};
 use super::message::{Outbox, Statistics, StatisticsMessage};
 use super::totals::{Ledger, SampleHistory};
-use crate::fleets::FleetRegistry;
 
 /// The pause between rounds without queries. The second and third candidates wait two and three times as long.
 const ROUND_INTERVAL: Duration = Duration::from_secs(2);
@@ -31,7 +30,8 @@ struct PendingQuery {
 
 pub struct Exchange {
     node_id: NodeId,
-    fleets: Arc<FleetRegistry>,
+    /// Reads this process's counters.
+    read_statistics: Box<dyn Fn() -> Statistics + Send>,
     samples: SampleHistory,
     collector: Collector,
     map_version: u64,
@@ -49,12 +49,12 @@ impl Exchange {
         now: Instant,
         node_id: NodeId,
         incarnation: u64,
-        fleets: Arc<FleetRegistry>,
+        read_statistics: impl Fn() -> Statistics + Send + 'static,
         ledger: Ledger,
     ) -> Self {
         Self {
             node_id,
-            fleets,
+            read_statistics: Box::new(read_statistics),
             samples: SampleHistory::new(incarnation),
             collector: Collector::new(now, ledger),
             map_version: 0,
@@ -95,7 +95,7 @@ impl Exchange {
                 if self.completed_ledger().event_count > event_count && sender != self.node_id {
                     self.outbox.push((sender, StatisticsMessage::Ledger(self.completed_ledger().clone())));
                 }
-                let Statistics { totals, feeds } = self.fleets.read_statistics();
+                let Statistics { totals, feeds } = (self.read_statistics)();
                 let increase = self.samples.compute_increase(position, totals);
                 self.outbox.push((sender, StatisticsMessage::Report { round_number, increase, feeds }));
             }

@@ -8,6 +8,7 @@ use folkring_api::v1::Reason;
 use folkring_topology::plan_cluster;
 use folkring_wire::codec::encode_value;
 use folkring_wire::{ClusterMap, NodeId, Role};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -16,7 +17,7 @@ use tokio::sync::oneshot;
 use super::StatisticsMessage;
 use super::exchange::Exchange;
 use super::totals::Ledger;
-use crate::fleets::FleetRegistry;
+use crate::Statistics;
 
 const STEP: Duration = Duration::from_millis(40);
 
@@ -24,7 +25,7 @@ struct Cluster {
     map: ClusterMap,
     now: Instant,
     random: StdRng,
-    gateways: BTreeMap<NodeId, (Exchange, Arc<FleetRegistry>)>,
+    gateways: BTreeMap<NodeId, (Exchange, Arc<Mutex<Statistics>>)>,
     /// Arrival time, sender, recipient and message.
     messages: Vec<(Instant, NodeId, NodeId, StatisticsMessage)>,
     /// Messages are lost, repeated, and delayed by up to 5 s.
@@ -50,10 +51,14 @@ impl Cluster {
     }
 
     fn start_gateway(&mut self, node_id: NodeId, ledger: Ledger) {
-        let fleets = Arc::new(FleetRegistry::default());
-        let mut exchange = Exchange::new(self.now, node_id, self.random.random(), fleets.clone(), ledger);
+        let statistics = Arc::<Mutex<Statistics>>::default();
+        let read_statistics = {
+            let statistics = statistics.clone();
+            move || statistics.lock().clone()
+        };
+        let mut exchange = Exchange::new(self.now, node_id, self.random.random(), read_statistics, ledger);
         exchange.update_map(&self.map);
-        self.gateways.insert(node_id, (exchange, fleets));
+        self.gateways.insert(node_id, (exchange, statistics));
     }
 
     fn select_gateway(&mut self) -> NodeId {
@@ -61,7 +66,8 @@ impl Cluster {
     }
 
     fn count_proposal(&self, node_id: NodeId, subject: &str) {
-        self.gateways[&node_id].1.get_or_create(&subject.into()).count_proposals(Reason::StaleVersion, 1);
+        let fleets = &mut self.gateways[&node_id].1.lock().totals.fleets;
+        fleets.entry(subject.into()).or_default().proposal_counts[Reason::StaleVersion as usize] += 1;
     }
 
     fn run_for(&mut self, duration: Duration) {

@@ -10,7 +10,7 @@ use folkring_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::traders::TraderCounts;
-use crate::fleets::{LATENCY_BUCKET_COUNT, MAX_LISTED_FLEET_COUNT, REASON_CAPACITY, RECENT_LOOP_COUNT};
+use crate::{LATENCY_BUCKET_COUNT, MAX_LISTED_FLEET_COUNT, REASON_CAPACITY, RECENT_LOOP_COUNT};
 
 const RETAINED_SAMPLE_COUNT: usize = 8;
 
