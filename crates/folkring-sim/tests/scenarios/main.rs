@@ -34,5 +34,6 @@ mod slow_shards;
 mod snapshots;
 mod stable_prefix;
 mod stable_revision;
+mod stripes;
 mod surviving_disks;
 mod validation;

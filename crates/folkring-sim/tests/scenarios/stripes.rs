@@ -1,0 +1,340 @@
+//! Bodies on striped log servers: what an entry may name, when a log server may delete or lack a body, and that no write
+//! waits for one log server.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use folkring_book::{MemberId, Operation};
+use folkring_log_server::LogServer;
+use folkring_sim::{
+    CrashKind, Envelope, MILLISECOND, MessageFate, Microseconds, RequestIndex, SECOND, SimulationConfig,
+    Workload,
+};
+use folkring_wire::map::StripeId;
+use folkring_wire::order::BodyName;
+use folkring_wire::stripe::StripeMessage;
+use folkring_wire::{Message, NodeId, Role};
+
+use crate::fixture::{Fixture, expect_commit, run_configured_scenario};
+
+fn use_one_stripe(config: &mut SimulationConfig) {
+    config.set_wide_layout(1, 0);
+}
+
+fn use_two_stripes(config: &mut SimulationConfig) {
+    config.set_wide_layout(2, 0);
+}
+
+/// A body that the first gateway's proxy has sent.
+#[derive(Clone, Copy)]
+struct SentBody {
+    name: BodyName,
+    proxy: NodeId,
+    /// The carrier is first.
+    servers: [NodeId; 3],
+}
+
+/// Posts through the first gateway, and returns the latency.
+fn post_offer(fixture: &mut Fixture) -> Microseconds {
+    let request = fixture.workload.create_request(Operation::Post(Workload::create_terms(MemberId(77), 100)));
+    let (gateway, start) = (fixture.gateways[0], fixture.cluster.now);
+    expect_commit(fixture.execute_write(&request, Some(gateway)));
+    fixture.cluster.now - start
+}
+
+/// Makes that proxy's next batch a body, and returns an earlier body, which took the same route.
+fn find_route(fixture: &mut Fixture) -> SentBody {
+    post_offer(fixture);
+    record_first_body(fixture, |_| MessageFate::Deliver, |fixture| _ = post_offer(fixture))
+}
+
+/// Calls `submit`, and runs until a body has been sent. `select_fate` remains the filter of the network.
+fn record_first_body(
+    fixture: &mut Fixture,
+    select_fate: impl Fn(&Envelope) -> MessageFate + 'static,
+    submit: impl FnOnce(&mut Fixture),
+) -> SentBody {
+    let first = Rc::new(RefCell::new(None));
+    let recorded = first.clone();
+    fixture.cluster.network.set_filter(move |envelope| {
+        if let Message::Stripe(StripeMessage::StoreBody { name, carrier, .. }) = envelope.message {
+            recorded.borrow_mut().get_or_insert((name, envelope.from, carrier));
+        }
+        select_fate(envelope)
+    });
+    submit(fixture);
+    fixture.wait_until("a body is sent", |_| first.borrow().is_some());
+    let (name, proxy, carrier) = first.take().unwrap();
+    let map = &fixture.cluster.map;
+    let mut servers = map.wide().stripes[&map.get_stripe_of(carrier).unwrap()].servers;
+    servers.sort_by_key(|&server| server != carrier);
+    SentBody { name, proxy, servers }
+}
+
+fn submit_body(
+    fixture: &mut Fixture,
+    select_fate: impl Fn(&Envelope) -> MessageFate + 'static,
+) -> (SentBody, RequestIndex) {
+    post_offer(fixture);
+    let (gateway, mut request_index) = (fixture.gateways[0], None);
+    let body = record_first_body(fixture, select_fate, |fixture| {
+        request_index = Some(fixture.submit_proposal(Some(gateway)))
+    });
+    (body, request_index.unwrap())
+}
+
+fn commit_body(fixture: &mut Fixture) -> SentBody {
+    let (body, request_index) = submit_body(fixture, |_| MessageFate::Deliver);
+    expect_commit(fixture.wait_for_result(request_index));
+    body
+}
+
+fn select_fate(is_selected: bool, fate: MessageFate) -> MessageFate {
+    if is_selected { fate } else { MessageFate::Deliver }
+}
+
+fn carries_keys(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::CertifyKeys { .. })
+}
+
+/// Submits the proposal, holds its keys before the leader, and restarts its proxy, which would otherwise hedge.
+fn hold_keys_of_proposal(fixture: &mut Fixture) -> SentBody {
+    let (body, _) = submit_body(fixture, |envelope| select_fate(carries_keys(envelope), MessageFate::Hold));
+    fixture.cluster.crash_node(body.proxy, CrashKind::PowerLoss);
+    fixture.run_for(20 * MILLISECOND);
+    assert_eq!(count_copies(fixture, body.name), 3);
+    fixture.cluster.restart_node(body.proxy);
+    body
+}
+
+fn count_copies(fixture: &mut Fixture, name: BodyName) -> usize {
+    let servers =
+        Vec::from_iter(fixture.cluster.map.wide().stripes.values().flat_map(|stripe| stripe.servers));
+    let has_copy = |&server: &NodeId| {
+        fixture.cluster.get_role::<LogServer>(server).is_some_and(|role| role.has_synced(&name))
+    };
+    servers.into_iter().filter(has_copy).count()
+}
+
+fn get_counter(fixture: &Fixture, name: &str) -> u64 {
+    fixture.cluster.collect_counters().get(name).copied().unwrap_or(0)
+}
+
+fn replace_disk(fixture: &mut Fixture, node_id: NodeId) {
+    fixture.cluster.crash_node(node_id, CrashKind::PowerLoss);
+    fixture.cluster.get_damaged_disk(node_id).wipe_disk();
+    fixture.cluster.restart_node(node_id);
+}
+
+#[test]
+fn random_requests_commit_through_three_stripes() {
+    run_configured_scenario(
+        |config| config.set_wide_layout(3, 0),
+        |fixture| {
+            fixture.run_workload(400, 300);
+            fixture.assert_loop_cleared_once();
+            for stripe_id in (0..3).map(StripeId) {
+                let servers = fixture.cluster.list_nodes(Role::LogServer(stripe_id));
+                let count_bodies =
+                    |&server| fixture.cluster.get_process_counter(server, "log_server_carried_bodies");
+                assert!(servers.iter().map(count_bodies).sum::<u64>() > 5, "stripe {stripe_id} is unused");
+            }
+        },
+    );
+}
+
+#[test]
+fn body_that_only_one_server_has_synced_is_not_ordered() {
+    run_configured_scenario(use_one_stripe, |fixture| {
+        let [_, second, third] = find_route(fixture).servers;
+        [second, third].into_iter().for_each(|server| fixture.cluster.set_disk_stalled(server, true));
+        let carried_count = get_counter(fixture, "log_server_carried_bodies");
+        let request_index = fixture.submit_proposal(Some(fixture.gateways[0]));
+        expect_commit(fixture.wait_for_result(request_index));
+        assert_eq!(get_counter(fixture, "log_server_carried_bodies"), carried_count);
+        fixture.assert_branch_reached("proxy_hedged_bodies");
+    });
+}
+
+#[test]
+fn no_write_waits_for_one_stalled_disk() {
+    for server_index in 0..3 {
+        run_configured_scenario(use_one_stripe, |fixture| {
+            let server = find_route(fixture).servers[server_index];
+            fixture.cluster.set_disk_stalled(server, true);
+            let carried_count = get_counter(fixture, "log_server_carried_bodies");
+            let latency = (0..10).map(|_| post_offer(fixture)).max().unwrap();
+            assert!(latency < 20 * MILLISECOND, "a post took {latency} us");
+            assert_eq!(get_counter(fixture, "log_server_carried_bodies"), carried_count + 10);
+        });
+    }
+}
+
+#[test]
+fn writes_leave_a_silent_carrier_and_then_a_silent_stripe() {
+    run_configured_scenario(use_two_stripes, |fixture| {
+        let servers = find_route(fixture).servers;
+        for server in servers {
+            (0..40).for_each(|_| _ = post_offer(fixture));
+            fixture.cluster.crash_node(server, CrashKind::PowerLoss);
+            let inline_count = get_counter(fixture, "proxy_inline_batches");
+            let latency = (0..20).map(|_| post_offer(fixture)).max().unwrap();
+            assert!(latency < 600 * MILLISECOND, "a post took {latency} us");
+            assert_eq!(get_counter(fixture, "proxy_inline_batches"), inline_count);
+        }
+        assert!(!servers.contains(&find_route(fixture).servers[0]));
+        assert!(post_offer(fixture) < 20 * MILLISECOND);
+        assert_eq!(get_counter(fixture, "proxy_abandoned_batches"), 0);
+    });
+}
+
+#[test]
+fn another_carrier_returns_the_verdicts_that_the_first_has_lost() {
+    run_configured_scenario(use_one_stripe, |fixture| {
+        let carrier = find_route(fixture).servers[0];
+        let (_, request_index) = submit_body(fixture, move |envelope| {
+            let is_reply = matches!(
+                envelope.message,
+                Message::Verdicts(_) | Message::Stripe(StripeMessage::CarrierProbed { .. })
+            );
+            select_fate(envelope.from == carrier && is_reply, MessageFate::Drop)
+        });
+        let start = fixture.cluster.now;
+        expect_commit(fixture.wait_for_result(request_index));
+        assert!(fixture.cluster.now - start < 150 * MILLISECOND);
+        assert_eq!(get_counter(fixture, "proxy_abandoned_batches"), 0);
+        fixture.assert_loop_cleared_once();
+    });
+}
+
+#[test]
+fn proxy_supplies_an_ordered_body_whose_stripe_is_lost() {
+    run_configured_scenario(use_two_stripes, |fixture| {
+        let servers = find_route(fixture).servers;
+        let (_, request_index) = submit_body(fixture, move |envelope| {
+            let is_part = matches!(envelope.message, Message::FromPublisher(_));
+            select_fate(is_part && servers.contains(&envelope.from), MessageFate::Drop)
+        });
+        fixture.run_for(40 * MILLISECOND);
+        servers.into_iter().for_each(|server| fixture.cluster.crash_node(server, CrashKind::PowerLoss));
+        expect_commit(fixture.wait_for_result(request_index));
+        fixture.assert_branch_reached("proxy_retained_bodies_served");
+        fixture.assert_loop_cleared_once();
+    });
+}
+
+#[test]
+fn machine_logs_report_no_entry_that_lacks_a_part() {
+    run_configured_scenario(use_two_stripes, |fixture| {
+        let servers = find_route(fixture).servers;
+        let (_, request_index) = submit_body(fixture, move |envelope| {
+            let is_part =
+                matches!(envelope.message, Message::FromPublisher(_)) && servers.contains(&envelope.from);
+            select_fate(is_part || matches!(envelope.message, Message::FetchedLog { .. }), MessageFate::Drop)
+        });
+        fixture.run_for(SECOND);
+        assert_eq!(fixture.clients.get_result(request_index), None);
+        fixture.cluster.clear_faults();
+        fixture.assert_loop_cleared_once();
+    });
+}
+
+#[test]
+fn writes_continue_without_any_log_server() {
+    run_configured_scenario(use_one_stripe, |fixture| {
+        let servers = find_route(fixture).servers;
+        fixture.run_for(100 * MILLISECOND);
+        servers.into_iter().for_each(|server| fixture.cluster.crash_node(server, CrashKind::PowerLoss));
+        fixture.assert_loop_cleared_once();
+    });
+}
+
+#[test]
+fn replica_catches_up_from_the_bodies_after_every_node_has_lost_power() {
+    run_configured_scenario(use_two_stripes, |fixture| {
+        let lagging_replica = fixture.get_replicas()[0];
+        fixture.cluster.crash_node(lagging_replica, CrashKind::PowerLoss);
+        let name = commit_body(fixture).name;
+        fixture.run_workload(250, 20 * MILLISECOND);
+        fixture.cycle_cluster_power();
+        fixture.wait_until_healthy();
+        assert_eq!(count_copies(fixture, name), 3);
+        fixture.assert_branch_reached("log_server_reads_served");
+    });
+}
+
+#[test]
+fn replica_catches_up_through_many_small_bodies_on_slow_disks() {
+    let mut config =
+        SimulationConfig { maximum_disk_latency: 20 * MILLISECOND, ..SimulationConfig::new(0, 3, 3) };
+    use_one_stripe(&mut config);
+    let mut fixture = Fixture::new(config);
+    let lagging_replica = fixture.get_replicas()[0];
+    fixture.cluster.crash_node(lagging_replica, CrashKind::PowerLoss);
+    fixture.run_workload(600, 30 * MILLISECOND);
+    fixture.cycle_cluster_power();
+    fixture.recover_and_verify();
+    fixture.assert_branch_reached("log_server_reads_served");
+}
+
+#[test]
+fn log_server_with_an_old_disk_is_healthy_only_after_its_refill() {
+    run_configured_scenario(use_one_stripe, |fixture| {
+        let servers = find_route(fixture).servers;
+        let snapshots = servers.map(|server| fixture.cluster.hosts[&server].disk.take_snapshot());
+        let name = commit_body(fixture).name;
+        for (server, snapshot) in servers.into_iter().zip(&snapshots) {
+            fixture.intercept_messages(MessageFate::Hold, |envelope| {
+                matches!(envelope.message, Message::Stripe(StripeMessage::FetchedBodies(_)))
+            });
+            fixture.cluster.crash_node(server, CrashKind::PowerLoss);
+            fixture.cluster.get_damaged_disk(server).restore_snapshot(snapshot);
+            fixture.cluster.restart_node(server);
+            fixture.run_for(5 * SECOND);
+            assert!(!fixture.cluster.get_status(server).unwrap().is_healthy);
+            fixture.cluster.release_held_messages();
+            fixture.wait_until_healthy();
+            assert_eq!(count_copies(fixture, name), 3);
+        }
+    });
+}
+
+#[test]
+fn body_is_not_ordered_after_its_servers_have_lost_their_disks_in_turn() {
+    run_configured_scenario(use_one_stripe, |fixture| {
+        let body = hold_keys_of_proposal(fixture);
+        // The client's retries must not commit the loop first.
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            carries_keys(envelope) || crate::fixture::carries_candidates(envelope)
+        });
+        for server in body.servers {
+            replace_disk(fixture, server);
+            fixture.wait_until("the server is healthy", |simulation| {
+                simulation.cluster.get_status(server).is_some_and(|status| status.is_healthy)
+            });
+        }
+        fixture.cluster.release_held_messages();
+        fixture.assert_loop_cleared_once();
+        fixture.assert_branch_reached("sequencer_bodies_refused");
+    });
+}
+
+#[test]
+fn keys_of_an_earlier_term_are_not_certified() {
+    run_configured_scenario(use_one_stripe, |fixture| {
+        hold_keys_of_proposal(fixture);
+        let held = fixture.cluster.network.take_held_messages();
+        fixture.cluster.network.set_filter(|_| MessageFate::Deliver);
+        let leader = fixture.change_leader();
+        fixture.assert_loop_cleared_once();
+        fixture.run_for(SECOND);
+        let count_batches = |fixture: &Fixture| {
+            ["sequencer_candidates", "sequencer_bodies_refused"].map(|name| get_counter(fixture, name))
+        };
+        let previous_counts = count_batches(fixture);
+        held.into_iter()
+            .for_each(|envelope| fixture.cluster.deliver_message(Envelope { to: leader, ..envelope }));
+        fixture.run_for(10 * MILLISECOND);
+        assert_eq!(count_batches(fixture), previous_counts);
+    });
+}
