@@ -1,6 +1,7 @@
 //! The verdict for each kind of conflict.
 
 mod puts;
+mod times;
 
 use folkring_book::{
     OfferId, OfferStatus, Refusal, Rejection, RejectionCause, Revision, SLOT_COUNT, Slot, StateEdit,
@@ -13,6 +14,7 @@ use folkring_test_support::candidates::{
 use folkring_wire::ShardId;
 use folkring_wire::batch::{Detail, Transaction, TransactionReader, TransactionWriter};
 use folkring_wire::certification::{CandidateKind, CandidateWriter, EncodedTerms};
+use folkring_wire::map::{ExpiryTimes, TimeJump};
 use folkring_wire::order::Outcomes;
 
 use crate::{Certifier, Conditions};
@@ -27,6 +29,7 @@ struct Fixture {
     key_certifier: Certifier,
     refusal: Option<Refusal>,
     fill_horizon: u64,
+    time_jump: Option<TimeJump>,
     transactions: TransactionWriter,
     key_transactions: TransactionWriter,
     last_batch: (Vec<u8>, Outcomes),
@@ -39,6 +42,7 @@ impl Fixture {
             key_certifier: Certifier::new(window_entry_count, START),
             refusal: None,
             fill_horizon: 0,
+            time_jump: None,
             transactions: TransactionWriter::default(),
             key_transactions: TransactionWriter::default(),
             last_batch: Default::default(),
@@ -53,12 +57,15 @@ impl Fixture {
     fn certify_batch(&mut self, candidates: &[u8]) -> Vec<Verdict<'_>> {
         let refusals = [self.refusal];
         let conditions = Conditions {
+            times: ExpiryTimes::new(LOG_TIME, self.time_jump),
             id_horizon: 5_000,
             fill_horizon: self.fill_horizon,
             ..Conditions::new(LOG_TIME, &[ShardId(0); SLOT_COUNT], &refusals)
         };
         let whole = self.certifier.certify_candidates(candidates, &conditions, &mut self.transactions);
-        let keyed = self.key_certifier.certify_keys(&extract_keys(candidates, LOG_TIME), &conditions);
+        let keyed = self
+            .key_certifier
+            .certify_keys(&extract_keys(candidates, conditions.times.clock_time), &conditions);
         append_transactions(&mut self.key_transactions, candidates, &keyed.outcomes);
         assert_eq!(self.key_transactions.as_bytes(), self.transactions.as_bytes());
         assert_eq!(keyed.shard_revisions, whole.shard_revisions);
@@ -308,4 +315,54 @@ fn id_older_than_the_horizon_is_not_executed() {
         &[build_offer(1, START, StateOperation::Cancel)],
     );
     assert_eq!(Fixture::new(1_024).certify_candidate(&candidate), build_revalidate(100));
+}
+
+#[test]
+fn member_key_conflicts_with_an_earlier_batch_but_not_with_its_own() {
+    let encode_posts = |posts: &[(u64, u32, Revision)]| {
+        let mut writer = CandidateWriter::default();
+        for &(id, member_key, validated_at) in posts {
+            let (kind, offer) = (
+                CandidateKind::Post { identity: b"", wants: b"" },
+                build_offer(0, START, StateOperation::Post),
+            );
+            writer.append_member_key(member_key);
+            writer.append_candidate(build_request(id, 0, validated_at), kind, [offer]);
+        }
+        writer.take_bytes()
+    };
+    let mut fixture = Fixture::new(1_024);
+    fixture.certify_batch(&encode_posts(&[(1, 70, START), (2, 70, START)]));
+    let verdicts =
+        fixture.certify_batch(&encode_posts(&[(3, 70, Revision(102)), (4, 70, START), (5, 71, START)]));
+    assert!(
+        matches!(
+            verdicts[..],
+            [Verdict::Committed { .. }, Verdict::Revalidate { .. }, Verdict::Committed { .. }]
+        ),
+        "{verdicts:?}"
+    );
+    assert_eq!(fixture.list_transactions().len(), 4);
+}
+
+#[test]
+fn cancel_does_not_lose_against_a_busy_offer_with_the_same_tag() {
+    let (table, get_key) =
+        (crate::table::Table::new(8), |version| OfferId::new(Revision(version), Slot(0)).0);
+    let other_version = (2..).find(|&version| table.shares_way(get_key(1), get_key(version))).unwrap();
+    let start = Revision(other_version);
+    let mut fixture = Fixture {
+        certifier: Certifier::new(8, start),
+        key_certifier: Certifier::new(8, start),
+        ..Fixture::new(8)
+    };
+    let encode_fill = |id, version| {
+        let offer = build_offer(version, start, StateOperation::OwnerFill { quantity: 1 });
+        encode_candidate(build_request(id, 0, start), CandidateKind::OwnerFill, &[offer])
+    };
+    for (id, version) in [(1, 1), (2, other_version), (3, other_version)] {
+        fixture.commit_candidate(&encode_fill(id, version));
+    }
+    let patch = fixture.commit_candidate(&encode_cancel(4, 1, start));
+    assert!(matches!(patch, Patch::Offer { state, .. } if state.filled_quantity == 1), "{patch:?}");
 }

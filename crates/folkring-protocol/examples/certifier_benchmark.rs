@@ -1,7 +1,7 @@
-//! Measures the certifier alone at the load of scale 10: 350,000 candidates/s with 800,000 offer keys/s.
+//! Measures the certifier alone at the load of scale 20: 900,000 candidates/s, of which 24% are loops that lose.
 //! It runs once with whole batches and once with keys, and also times what a log server and a proxy do for the certifier.
 //!
-//! `cargo run --release -p folkring-protocol --example certifier_benchmark [WINDOW_ENTRIES [LAG_MS]]`
+//! `cargo run --release -p folkring-protocol --example certifier_benchmark [WINDOW_ENTRIES [LAG_MS [same-terms]]]`
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hint::black_box;
@@ -16,30 +16,44 @@ use folkring_wire::batch::{LoggedRequest, RequestDigest, TransactionWriter};
 use folkring_wire::certification::{CandidateKind, CandidateOffer, CandidateWriter};
 use folkring_wire::{Settings, ShardId};
 
-const CANDIDATES_PER_S: u64 = 350_000;
-/// One of 12 proxies at an interval of 8 ms.
-const BATCH_SIZE: u64 = 233;
-const BATCH_COUNT: u64 = 15_000;
-const OFFER_COUNT: u64 = 60_000_000;
+const CANDIDATES_PER_S: u64 = 900_000;
+/// One of 50 proxies at an interval of 20 ms.
+const BATCH_SIZE: u64 = 360;
+const BATCH_COUNT: u64 = 10_000;
+const OFFER_COUNT: u64 = 120_000_000;
+/// In loops.
+const RIVAL_DISTANCE: u64 = 2_000;
 const SHARD_COUNT: usize = 96;
 const LOG_TIME: u64 = 1_800_000_000_000;
 const START: Revision = Revision(1_000_000_000);
 
 struct Generator {
     draw_count: u64,
+    /// The number of distinct loops so far.
+    loop_count: u64,
+    version_check: VersionCheck,
+}
+
+fn hash_below(value: u64, limit: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&value.to_le_bytes()) % limit
 }
 
 impl Generator {
     fn draw_below(&mut self, limit: u64) -> u64 {
         self.draw_count += 1;
-        xxhash_rust::xxh3::xxh3_64(&self.draw_count.to_le_bytes()) % limit
+        hash_below(self.draw_count, limit)
     }
 
     fn append_candidate(&mut self, writer: &mut CandidateWriter, validated_at: Revision) {
         let (identity, wants, body) = (&[1; 10][..], &[1; 8][..], &[1; 96]);
-        let leg_count = 3 + self.draw_below(6) as u32;
-        let (kind, operation) = match self.draw_below(35) {
-            0..10 => (CandidateKind::Loop { body: &body[..28 + 6 * leg_count as usize] }, None),
+        let kind_index = self.draw_below(46);
+        self.loop_count += u64::from(kind_index < 10);
+        // The last kinds repeat the legs of a recent loop, and so lose with `EXACT`.
+        let loop_seed =
+            (self.loop_count - if kind_index < 35 { 0 } else { self.draw_below(RIVAL_DISTANCE) }) << 40;
+        let leg_count = 3 + hash_below(loop_seed, 6);
+        let (kind, operation) = match kind_index {
+            0..10 | 35.. => (CandidateKind::Loop { body: &body[..28 + 6 * leg_count as usize] }, None),
             10..22 => (CandidateKind::Post { identity, wants }, Some(StateOperation::Post)),
             22..29 => (
                 CandidateKind::Edit { identity, wants, replaces_identity: false, replaces_wants: true },
@@ -56,13 +70,14 @@ impl Generator {
             .body_hash
             .take_if(|_| !matches!(kind, CandidateKind::OwnerFill | CandidateKind::Cancel { .. }));
         let offer_count = if operation.is_some() { 1 } else { leg_count };
-        let offers = (0..offer_count).map(|_| {
-            let version = Revision(START.0 - self.draw_below(OFFER_COUNT));
+        let offers = (1..=offer_count).map(|index| {
+            let seed = if operation.is_some() { high } else { loop_seed + index };
+            let version = Revision(START.0 - hash_below(seed, OFFER_COUNT));
             let state =
                 OfferState { version, terms_version: version, quantity: 1_000, ..OfferState::default() };
             let operation = operation.unwrap_or(StateOperation::Spend {
                 version,
-                version_check: VersionCheck::Exact,
+                version_check: self.version_check,
                 quantity: 200,
             });
             let offer_id = OfferId::new(
@@ -100,12 +115,15 @@ fn main() -> Result<(), std::num::ParseIntError> {
     let parse_argument =
         |index, default| std::env::args().nth(index).map_or(Ok(default), |text| text.parse());
     let window_entries = parse_argument(1, Settings::for_network().window_entries)?;
-    let lag_ms = parse_argument(2, 30)? as u64;
+    let lag_ms = parse_argument(2, 50)? as u64;
+    let has_same_terms = std::env::args().nth(3).is_some_and(|text| text == "same-terms");
+    let version_check = if has_same_terms { VersionCheck::SameTerms } else { VersionCheck::Exact };
     let slot_owners: Vec<_> = (0..SLOT_COUNT).map(|slot| ShardId((slot % SHARD_COUNT) as u16)).collect();
     let conditions = Conditions::new(LOG_TIME, &slot_owners, &[None; SHARD_COUNT]);
     for uses_keys in [false, true] {
         let mut certifier = Certifier::new(window_entries, START);
-        let (mut generator, mut timer) = (Generator { draw_count: 0 }, Timer::default());
+        let (mut generator, mut timer) =
+            (Generator { draw_count: 0, loop_count: RIVAL_DISTANCE, version_check }, Timer::default());
         let (mut writer, mut transactions) = (CandidateWriter::default(), TransactionWriter::default());
         let (mut byte_counts, mut revalidation_count) = ([0; 3], 0);
         // A cache is always at the end of a batch.

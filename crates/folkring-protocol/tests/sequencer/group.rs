@@ -65,7 +65,11 @@ pub fn build_settings() -> Settings {
 impl Group {
     /// Returns once member 0 leads and all members have recovered.
     pub fn start(voter_count: usize, settings: Settings) -> Self {
-        let map = Arc::new(build_map(if voter_count == 3 { 3 } else { 20 }));
+        Self::start_with_map(build_map(if voter_count == 3 { 3 } else { 20 }), settings)
+    }
+
+    pub fn start_with_map(map: ClusterMap, settings: Settings) -> Self {
+        let map = Arc::new(map);
         let members = map.list_nodes(Role::Sequencer).map(|node_id| Member {
             node: None,
             disk: MemoryFileSystem::new(node_id.0.into()),
@@ -85,7 +89,7 @@ impl Group {
             replies: Vec::new(),
             last_id: 0,
         };
-        (0..voter_count).for_each(|index| group.restart_member(index));
+        (0..group.members.len()).for_each(|index| group.restart_member(index));
         group.run_for(1_000);
         assert_eq!(group.find_leader(), Some(0));
         assert!(group.is_healthy());
@@ -232,7 +236,7 @@ impl Group {
             tick: folkring_wire::Tick { number: name.sequence, load_percent: 0 },
             name,
             term: self.get_consensus(index).term(),
-            map_version: 1,
+            map_version: self.get_consensus(index).applied().map.version,
             positions: Vec::new(),
             candidates: candidates.into(),
         }

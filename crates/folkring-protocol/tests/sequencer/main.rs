@@ -4,3 +4,4 @@ mod durability;
 mod elections;
 pub(crate) mod group;
 mod old_disks;
+mod orders;
