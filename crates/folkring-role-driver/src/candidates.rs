@@ -2,18 +2,41 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use folkring_book::{LegTerms, OfferIdentity, Operation, Revision, UnixMillis, Wants};
 use folkring_proxy::CandidateEncoder;
 use folkring_role::Context;
+use folkring_wire::Settings;
+use folkring_wire::order::{BodyKeys, BodyName};
 use folkring_wire::task::PreparedWrite;
 use folkring_wire::validation::{Answer, BatchName, Check};
-use folkring_wire::{Message, Settings};
 
 use crate::requests::RequestGenerator;
 use crate::synthetic_offers::{GOOD, KnownOffer};
 
 /// Beyond this, requests are discarded and count as failures, as the gateways' admission would refuse them.
 const MAX_UNANSWERED_BATCH_COUNT: u64 = 8;
+
+/// What a carrier needs to add a second body to that of a hosted proxy.
+pub struct SecondBody {
+    batch_name: BatchName,
+    byte_count: u32,
+    keys: Bytes,
+}
+
+impl SecondBody {
+    pub fn new((batch_name, candidates): (BatchName, Bytes), log_time: UnixMillis) -> Self {
+        let keys = folkring_keys::extract_keys(&candidates, log_time);
+        Self { batch_name, byte_count: candidates.len() as u32, keys }
+    }
+
+    pub fn into_keys(self, original: &BodyKeys) -> BodyKeys {
+        let name = BodyName { byte_count: self.byte_count, ..original.name };
+        let mut body = BodyKeys { name, keys: self.keys, ..original.clone() };
+        body.header.batch_name = self.batch_name;
+        body
+    }
+}
 
 /// Accompanies each candidate batch of a hosted proxy with a second one, whose verdicts that proxy ignores.
 pub struct CandidateSource {
@@ -44,8 +67,8 @@ impl CandidateSource {
         }
     }
 
-    /// Copies the proxy's `Certify` message, with the due requests as if validated at `revision`.
-    pub fn build_message(&mut self, original: &Message, revision: Revision, log_time: UnixMillis) -> Message {
+    /// Returns a name and the candidates of the due requests, as if validated at `revision`.
+    pub fn build_batch(&mut self, revision: Revision, log_time: UnixMillis) -> (BatchName, Bytes) {
         let is_admitted = self.last_name.sequence < self.answered_sequence + MAX_UNANSWERED_BATCH_COUNT;
         self.generator.observe_revision(revision);
         let mut buffer = Vec::new();
@@ -61,11 +84,7 @@ impl CandidateSource {
             }
         });
         self.last_name.sequence += 1;
-        let mut message = original.clone();
-        if let Message::Certify { name, candidates, .. } = &mut message {
-            (*name, *candidates) = (self.last_name, self.encoder.candidates.take_bytes());
-        }
-        message
+        (self.last_name, self.encoder.candidates.take_bytes())
     }
 }
 

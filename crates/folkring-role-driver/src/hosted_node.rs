@@ -25,11 +25,12 @@ use folkring_wire::validation::{BatchName, ValidationPart, ValidationReply};
 use folkring_wire::{ClusterMap, MachineId, Message, NodeId, Role, Settings};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::candidates::CandidateSource;
+use crate::candidates::{CandidateSource, SecondBody};
 use crate::layout::{FOLLOWER, LEADER, Layout};
 use crate::requests::RequestGenerator;
 use crate::run::Driver;
 use crate::synthetic_offers::answer_checks;
+use folkring_wire::stripe::StripeMessage;
 
 const SEQUENCER_LOG_BYTES: u64 = 64 << 20;
 
@@ -303,15 +304,8 @@ impl HostedNode {
         let actions: Vec<_> = self.node.context.drain_actions().collect();
         for action in actions {
             match action {
-                Action::Send { to, message } => {
-                    if let (Message::Certify { .. }, Some(source)) = (&message, &mut self.candidates) {
-                        let revision = self.driver.measurements.lock().get_last_revision();
-                        let second_message =
-                            source.build_message(&message, revision, self.node.context.wall_clock);
-                        let discarded_count = std::mem::take(&mut source.discarded_count);
-                        self.driver.measurements.lock().step.cluster.failure_count += discarded_count;
-                        self.send_message(to, second_message);
-                    }
+                Action::Send { to, mut message } => {
+                    self.add_second_batch(to, &mut message);
                     self.send_message(to, message);
                 }
                 Action::RunDiskJob { lane, job } => self.disk_lanes.submit_job(lane, job)?,
@@ -325,6 +319,43 @@ impl HostedNode {
             }
         }
         Ok(())
+    }
+
+    /// Adds the load that enters as candidates to a proxy's batch.
+    fn add_second_batch(&mut self, to: NodeId, message: &mut Message) {
+        let log_time = self.node.context.wall_clock;
+        let mut build_batch = || {
+            let (source, revision) =
+                (self.candidates.as_mut()?, self.driver.measurements.lock().get_last_revision());
+            let batch = source.build_batch(revision, log_time);
+            self.driver.measurements.lock().step.cluster.failure_count +=
+                std::mem::take(&mut source.discarded_count);
+            Some(batch)
+        };
+        match message {
+            Message::Certify { .. } => {
+                let mut second_message = message.clone();
+                if let (Message::Certify { name, candidates, .. }, Some(batch)) =
+                    (&mut second_message, build_batch())
+                {
+                    (*name, *candidates) = batch;
+                    self.send_message(to, second_message);
+                }
+            }
+            Message::Stripe(StripeMessage::StoreBody { name, body: Some(_), carrier, .. })
+                if *carrier == to =>
+            {
+                let body = build_batch().map(|batch| (*name, SecondBody::new(batch, log_time)));
+                self.driver.second_bodies.lock().extend(body);
+            }
+            Message::CertifyKeys { bodies, .. } => {
+                let mut second_bodies = self.driver.second_bodies.lock();
+                let added =
+                    bodies.iter().filter_map(|body| Some(second_bodies.remove(&body.name)?.into_keys(body)));
+                bodies.extend(Vec::from_iter(added));
+            }
+            _ => {}
+        }
     }
 
     fn send_message(&mut self, to: NodeId, message: Message) {

@@ -30,14 +30,19 @@ pub fn create_cluster_directory(
     targets: &[String],
     machine_count: u16,
     scale: u8,
+    stripe_count: usize,
     settings: &[String],
 ) -> Result<()> {
-    let mut map = plan_hosted_cluster(&parse_address(driver)?, machine_count, scale)?;
+    let mut map = plan_hosted_cluster(&parse_address(driver)?, machine_count, scale, stripe_count)?;
     let mut role_names = BTreeMap::new();
     for target in targets {
         let (role_name, host) = target
             .split_once('=')
             .with_context(|| format!("target {target:?} does not have the form ROLE=HOST"))?;
+        ensure!(
+            stripe_count == 0 || [LEADER, FOLLOWER].contains(&role_name),
+            "with stripe_count {stripe_count}, a target is a {LEADER} or a {FOLLOWER}, and not {role_name:?}"
+        );
         let machine_id = select_machine(&map, role_name, &role_names)?;
         map.machines.get_mut(&machine_id).expect("machine_id is in the map").address = parse_address(host)?;
         role_names.insert(machine_id, role_name);
@@ -64,7 +69,12 @@ fn parse_address(text: &str) -> Result<MachineAddress> {
     parse_host_list(text, DEFAULT_BASE_PORT)?.pop().map(|host| host.address).context("a host is empty")
 }
 
-fn plan_hosted_cluster(driver: &MachineAddress, machine_count: u16, scale: u8) -> Result<ClusterMap> {
+fn plan_hosted_cluster(
+    driver: &MachineAddress,
+    machine_count: u16,
+    scale: u8,
+    stripe_count: usize,
+) -> Result<ClusterMap> {
     let max_count = (u16::MAX - driver.base_port) / PORTS_PER_HOSTED_MACHINE;
     ensure!(
         machine_count <= max_count,
@@ -77,8 +87,8 @@ fn plan_hosted_cluster(driver: &MachineAddress, machine_count: u16, scale: u8) -
     });
     let mut options = TopologyOptions::default();
     options.plan.load = Load::from_scale(scale.into());
-    // The driver plays only the neighbours of an inline cluster.
-    (options.wide_plan.stripe_count, options.wide_plan.cache_partition_count) = (Some(0), Some(0));
+    // Hosted proxies validate at the shards.
+    (options.wide_plan.stripe_count, options.wide_plan.cache_partition_count) = (Some(stripe_count), Some(0));
     let map = plan_cluster(addresses.collect(), &options)?;
     ensure!(
         RoleCounts::new(&map).sharing == Sharing::None,

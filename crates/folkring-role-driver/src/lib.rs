@@ -7,7 +7,8 @@
 //! - Hosted nodes exchange messages through queues, and their disks are memory.
 //! - A hosted node receives the log without its transactions, unless a target depends on them.
 //! - A shard without a replica on a target stores no offers. Its answers follow from the offer id.
-//! - Most requests that would pass through no target before the leader enter as candidates.
+//! - Most requests that would pass through no target before the leader enter as candidates. With stripes they
+//!   enter as the keys of a body that no log server stores.
 //!
 //! The driver measures capacity and checks no history. See `journal/role-limits.md`.
 

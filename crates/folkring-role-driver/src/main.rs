@@ -25,6 +25,9 @@ enum Command {
         /// The scale for which the layout is planned
         #[arg(long, default_value_t = 10)]
         scale: u8,
+        /// The stripes of log servers. With any, the sequencers receive only keys, and are the only possible targets
+        #[arg(long, default_value_t = 0)]
+        stripes: usize,
         /// Override a setting
         #[arg(long = "set", value_name = "NAME=VALUE")]
         settings: Vec<String>,
@@ -39,13 +42,14 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
-        Command::Init { directory, driver, targets, machine_count, scale, settings } => {
+        Command::Init { directory, driver, targets, machine_count, scale, stripes, settings } => {
             create_cluster_directory(
                 &ClusterDirectory::new(directory),
                 &driver,
                 &targets,
                 machine_count,
                 scale,
+                stripes,
                 &settings,
             )
         }

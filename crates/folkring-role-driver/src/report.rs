@@ -96,6 +96,11 @@ pub struct TargetUsage {
     pub process_cpu_percent: f64,
     pub resident_bytes: u64,
     pub open_offer_count: u64,
+    /// Those that a leader has certified, as keys or whole, and their size.
+    pub candidates_per_s: f64,
+    pub candidate_bytes_per_s: f64,
+    pub revalidations_per_s: f64,
+    pub ordered_bodies_per_s: f64,
     pub host: HostLoad,
 }
 
@@ -115,12 +120,15 @@ impl TargetUsage {
         let transaction_counts = reports
             .iter()
             .map(|[start, end]| end.status.role.revision.0.saturating_sub(start.status.role.revision.0));
+        let compute_rate = |name| (sum_counter(1, name) - sum_counter(0, name)) as f64 / host.duration_s;
         Some(Self {
             is_leader: reports[0][1].status.role.is_leader,
             transactions_per_s: transaction_counts.min()? as f64 / host.duration_s,
-            process_cpu_percent: (sum_counter(1, "cpu_us") - sum_counter(0, "cpu_us")) as f64
-                / 1e4
-                / host.duration_s,
+            process_cpu_percent: compute_rate("cpu_us") / 1e4,
+            candidates_per_s: compute_rate("sequencer_candidates"),
+            candidate_bytes_per_s: compute_rate("sequencer_candidate_bytes"),
+            revalidations_per_s: compute_rate("sequencer_revalidations"),
+            ordered_bodies_per_s: compute_rate("sequencer_ordered_bodies"),
             resident_bytes: sum_counter(1, "resident_bytes"),
             open_offer_count: sum_counter(1, "shard_open_offers"),
             host,
@@ -222,6 +230,15 @@ impl fmt::Display for TargetReport {
                     usage.process_cpu_percent,
                     usage.resident_bytes >> 20
                 )?;
+                if let candidates_per_s @ 1.0.. = usage.candidates_per_s {
+                    write!(
+                        formatter,
+                        "; {candidates_per_s:.0} candidates/s of {:.1} bytes, {:.2}% validated again, {:.0} bodies/s",
+                        usage.candidate_bytes_per_s / candidates_per_s,
+                        100.0 * usage.revalidations_per_s / candidates_per_s,
+                        usage.ordered_bodies_per_s
+                    )?;
+                }
                 if usage.open_offer_count > 0 {
                     write!(formatter, ", {} offers", usage.open_offer_count)?;
                 }

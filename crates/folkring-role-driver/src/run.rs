@@ -9,11 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_host::operator::Operator;
+use folkring_wire::order::BodyName;
 use folkring_wire::{Message, NodeId, Role};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
+use crate::candidates::SecondBody;
 use crate::client::run_clients;
 use crate::hosted_node::HostedNode;
 use crate::layout::Layout;
@@ -51,6 +53,8 @@ pub(crate) struct Driver {
     pub measurements: Mutex<Measurements>,
     /// Open offers of the stored shards, for which no request is in flight.
     pub stored_offers: Mutex<Vec<KnownOffer>>,
+    /// By the name of a proxy's body: the second body, which its carrier adds.
+    pub second_bodies: Mutex<BTreeMap<BodyName, SecondBody>>,
     /// Set once a sequencer has published the log.
     pub has_leader: AtomicBool,
 }
@@ -95,7 +99,7 @@ impl Run {
             inboxes.insert(node_id, sender);
             receivers.push((node_id, receiver));
         }
-        let (load, measurements, stored_offers, has_leader) = Default::default();
+        let (load, measurements, stored_offers, second_bodies, has_leader) = Default::default();
         let driver = Arc::new(Driver {
             layout,
             clock: Clock::start(),
@@ -103,6 +107,7 @@ impl Run {
             load,
             measurements,
             stored_offers,
+            second_bodies,
             has_leader,
         });
         let nodes = (receivers.into_iter())

@@ -27,6 +27,7 @@ impl Drop for Supervisor {
 fn drive_roles(
     first_host_index: usize,
     role_names: &[&str],
+    stripe_count: usize,
     is_complete: impl Fn(&StepReport) -> bool,
 ) -> StepReport {
     let [.., high, low] = std::process::id().to_be_bytes();
@@ -38,7 +39,16 @@ fn drive_roles(
     // All machines share the test host's cores.
     let settings = [SETTINGS, ["batch_interval_us=10000", "election_timeout_ms=2000"]];
     let settings = Vec::from_iter(settings.into_iter().flatten().map(String::from));
-    create_cluster_directory(&directory, &format_host(0), &targets, MACHINE_COUNT, 1, &settings).unwrap();
+    create_cluster_directory(
+        &directory,
+        &format_host(0),
+        &targets,
+        MACHINE_COUNT + 3 * stripe_count as u16,
+        1,
+        stripe_count,
+        &settings,
+    )
+    .unwrap();
     let start_target = |index| {
         let arguments = format!("machine --host {}", format_host(index));
         run_command(&directory, &format!("{arguments} --initialize")).unwrap();
@@ -65,7 +75,7 @@ fn drive_roles(
 
 #[test]
 fn every_kind_of_target_does_its_share_of_the_work() {
-    let step = drive_roles(1, &["follower", "storage", "proxy", "zone-relay", "write-gateway"], |step| {
+    let step = drive_roles(1, &["follower", "storage", "proxy", "zone-relay", "write-gateway"], 0, |step| {
         step.targets.iter().all(|target| {
             let name = target.role_name.as_str();
             assert!(target.validation_parts.count_per_s == 0.0 || name == "storage", "{step}");
@@ -85,8 +95,17 @@ fn every_kind_of_target_does_its_share_of_the_work() {
 
 #[test]
 fn leader_target_wins_the_election() {
-    drive_roles(11, &["leader"], |step| {
+    drive_roles(11, &["leader"], 0, |step| {
         step.targets[0].usage.as_ref().is_some_and(|usage| usage.is_leader) && step.transactions_per_s > 0.0
+    });
+}
+
+#[test]
+fn leader_target_with_a_stripe_orders_bodies() {
+    drive_roles(21, &["leader"], 1, |step| {
+        step.targets[0].usage.as_ref().is_some_and(|usage| {
+            usage.ordered_bodies_per_s > 0.0 && step.transactions_per_s > 0.5 * step.scale * 34_000.0
+        })
     });
 }
 
@@ -95,6 +114,6 @@ fn unknown_role_error_lists_the_roles_of_the_layout() {
     let temporary = tempfile::tempdir().unwrap();
     let (directory, targets) = (ClusterDirectory::new(temporary.path()), ["relay=127.0.0.2".to_owned()]);
     let error =
-        create_cluster_directory(&directory, "127.0.0.1", &targets, MACHINE_COUNT, 1, &[]).unwrap_err();
+        create_cluster_directory(&directory, "127.0.0.1", &targets, MACHINE_COUNT, 1, 0, &[]).unwrap_err();
     assert!(error.to_string().contains("\"zone-relay\""), "{error}");
 }
