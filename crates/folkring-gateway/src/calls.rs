@@ -331,8 +331,11 @@ impl Calls {
     }
 
     pub(crate) fn record_reply(&mut self, context: &Context, call: &Call, from: NodeId) {
+        // A log server answers in place of the sequencer that has read orders.
+        let is_answered =
+            |attempt: &&CallAttempt| attempt.node_id == from || context.map().get_stripe_of(from).is_some();
         if call.reservation.is_none()
-            && let Some(attempt) = call.attempts.iter().find(|attempt| attempt.node_id == from)
+            && let Some(attempt) = call.attempts.iter().find(is_answered)
         {
             self.sequencer_latency = context.now.duration_since(attempt.sent_at);
             self.sequencer_used_at = context.now;

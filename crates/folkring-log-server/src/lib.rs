@@ -25,7 +25,7 @@ use folkring_storage::{LogPosition, Result};
 use folkring_stream::relay::Relay;
 use folkring_stream::{LeaderTracker, StreamEvent};
 use folkring_wire::batch::{CommittedBatch, LogGeneration, Position};
-use folkring_wire::map::{ExpiryTimes, StripeId};
+use folkring_wire::map::{ExpiryTimes, LogSource, StripeId};
 use folkring_wire::order::{BodyName, Order};
 use folkring_wire::status::RoleStatus;
 use folkring_wire::stream::SubscriberMessage;
@@ -239,6 +239,14 @@ impl LogServer {
     }
 }
 
+/// The machine logs would otherwise keep sending their reports to the previous leader.
+fn announce_leader(context: &mut Context, term: u64, leader: NodeId) {
+    let (map, own_source) = (context.map().clone(), LogSource::Relay(context.node_id));
+    for (&consumer, _) in map.nodes.iter().filter(|(_, spec)| spec.log_sources.contains(&own_source)) {
+        context.send_message(consumer, Message::Leader { term, leader });
+    }
+}
+
 impl RoleMachine for LogServer {
     fn handle_message(&mut self, context: &mut Context, from: NodeId, message: Message) {
         match message {
@@ -267,7 +275,9 @@ impl RoleMachine for LogServer {
                 }
             }
             Message::Leader { term, leader } => {
-                self.leader.observe_leader(term, leader);
+                if self.leader.observe_leader(term, leader) {
+                    announce_leader(context, term, leader);
+                }
                 self.relay.handle_message(context, from, message);
             }
             message => self.relay.handle_message(context, from, message),

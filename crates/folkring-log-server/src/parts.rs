@@ -14,7 +14,6 @@ pub(crate) fn build_part(
     mut get_body: impl FnMut(&OrderedBody) -> Option<Body>,
 ) -> Option<CommittedBatch> {
     let Some(order) = Order::decode(&entry.transactions) else { return Some(entry.clone()) };
-    assert!(entry.control.is_none(), "the entry at {:?} has both bodies and a control", entry.position);
     let is_selected = |ordered: &&OrderedBody| stripe_id.is_none_or(|id| id == ordered.stripe_id);
     let bodies = Vec::from_iter(
         order.bodies.iter().filter(is_selected).map(|ordered| Some((ordered, get_body(ordered)?))),
@@ -27,6 +26,12 @@ pub(crate) fn build_part(
     }
     let inline_transactions = order.bodies.first().filter(is_selected).map(|_| &order.inline_transactions);
     let transactions = merge_transactions([&writer.take_bytes()].into_iter().chain(inline_transactions));
-    let control = stripe_id.map(|_| Control::Part(order.bodies.iter().map(|body| body.stripe_id).collect()));
+    // An order has no control in the log, but a read for the feed or a backup adds the fill horizon.
+    let mut control = entry.control.clone();
+    if stripe_id.is_some() {
+        let replaced =
+            control.replace(Control::Part(order.bodies.iter().map(|body| body.stripe_id).collect()));
+        assert!(replaced.is_none(), "the entry at {:?} has both bodies and a control", entry.position);
+    }
     Some(CommittedBatch { transactions, control, ..*entry })
 }
