@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use folkring_book::{Revision, SLOT_COUNT, Slot};
+use folkring_book::{Revision, Slot};
 use folkring_role::Context;
 use folkring_stream::relay::{group_parts, send_parts};
 use folkring_stream::{GapPolicy, StreamEvent, Subscriber};
@@ -19,7 +19,6 @@ use crate::{ALL_SLOTS, Cache};
 const FIRST_PAGE_SEQUENCE: u64 = 1 << 63;
 /// A page waits a tick or two for the log, so one at a time would take a quarter of an hour at scale 10.
 const MAX_PENDING_PAGE_COUNT: usize = 8;
-const OFFER_BYTES: u64 = 35;
 const PAGE_CPU_TIME: Duration = Duration::from_micros(800);
 
 type Replicas = [NodeId; REPLICA_COUNT];
@@ -62,9 +61,10 @@ pub fn rank_replicas_by_zone(context: &Context, shard_id: ShardId) -> Replicas {
 fn find_cached_slots(context: &Context, node_id: NodeId) -> Option<Range<Slot>> {
     let map = context.map();
     match map.nodes.get(&node_id)?.role {
-        _ if context.settings.proxy_cache_bytes == 0 => None,
         Role::Cache(partition_id) => Some(map.wide().partitions.get(&partition_id)?.slots.clone()),
-        Role::Proxy if map.does_follow_log(node_id) => Some(ALL_SLOTS),
+        Role::Proxy if context.settings.proxy_cache_bytes > 0 && map.does_follow_log(node_id) => {
+            Some(ALL_SLOTS)
+        }
         _ => None,
     }
 }
@@ -148,18 +148,9 @@ impl LogFollower {
     fn start_cache(&mut self, context: &Context, position: Position) {
         let max_bytes = compute_budget_bytes(context);
         let slots = self.slots.clone().expect("only a node with slots subscribes");
-        let slot_count = u64::from(slots.end.0 - slots.start.0);
         let cache =
             self.cache.insert(Cache::new(slots, position, context.map(), &context.settings, max_bytes));
-        // With huge pages the whole budget becomes resident, so the planned book must need a large part of it.
-        let planned_bytes = context.map().layout().plan.load.open_offer_count.saturating_mul(OFFER_BYTES)
-            / SLOT_COUNT as u64
-            * slot_count;
-        if let Some(advise_memory) =
-            context.advise_huge_pages.filter(|_| planned_bytes >= context.settings.proxy_cache_bytes / 3)
-        {
-            cache.reserve_memory(advise_memory);
-        }
+        cache.use_huge_pages(context.advise_huge_pages);
         (self.page_requests, self.progress_at) = (Vec::new(), context.now);
     }
 
@@ -315,11 +306,9 @@ mod tests {
         let gateway = map.list_feed_gateways()[0];
         let spare = map.nodes[&gateway].machine_id;
         let proxy = add_node(&mut map, spare, Role::Proxy);
-        map.extension.layout.plan.load.open_offer_count = 60_000_000;
         let create_context = |map: &folkring_wire::ClusterMap| {
             let mut context = Context::new(proxy, 1, map.clone().into(), Default::default());
             context.machine_memory_bytes = Some(96 << 20);
-            context.advise_huge_pages = Some(|_| {});
             context
         };
         let mut follower = LogFollower::new(&create_context(&map));
@@ -330,11 +319,7 @@ mod tests {
             if follower.cache.is_none() {
                 follower.start_cache(&context, Position::default());
             }
-            let reserved_bytes = follower.cache.as_ref().unwrap().reserved_bytes();
-            assert!(
-                (expected_mib * 3 / 4..=expected_mib).contains(&(reserved_bytes >> 20)),
-                "{reserved_bytes}"
-            );
+            assert_eq!(follower.cache.as_ref().unwrap().max_bytes, expected_mib << 20);
             map.nodes.remove(&gateway);
             map.version += 1;
         }

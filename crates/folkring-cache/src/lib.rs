@@ -18,6 +18,7 @@ use std::ops::Range;
 use folkring_book::store::{decode_leg_terms, decode_terms};
 use folkring_book::{OfferId, RequestKey, Revision, SLOT_COUNT, Slot, UnixMillis};
 use folkring_role::Context;
+use folkring_role::context::MemoryAdvisor;
 use folkring_wire::batch::{
     Change, CommittedBatch, Control, Detail, LoggedTerms, Position, Transaction, TransactionReader,
 };
@@ -26,7 +27,7 @@ use folkring_wire::{ClusterMap, Settings};
 
 pub use self::follower::{LogFollower, rank_replicas_by_zone};
 use self::ids::{IdFilter, TimedId};
-use self::offers::OfferTable;
+use self::offers::{LAST_LOOKUP_OFFSET, LAST_PROGRESS_OFFSET, OfferTable};
 pub use self::server::CacheServer;
 use self::warming::Warming;
 
@@ -34,9 +35,9 @@ use self::warming::Warming;
 const CLOSED_RETENTION_MS: u64 = 15_000;
 const MARK_INTERVAL_MS: u64 = 250;
 /// Request ids may use the budget divided by this.
-const ID_BUDGET_DIVISOR: usize = 16;
+const ID_BUDGET_DIVISOR: usize = 24;
 /// Changes whose offers are prefetched together.
-const PREFETCH_GROUP_SIZE: usize = 64;
+const PREFETCH_GROUP_SIZE: usize = 256;
 
 pub const ALL_SLOTS: Range<Slot> = Slot(0)..Slot(SLOT_COUNT as u16);
 
@@ -59,8 +60,9 @@ pub struct Cache {
     fill_retention_ms: u64,
     offers: OfferTable,
     ids: IdFilter,
-    /// Each states that no transaction after the revision has an earlier log time.
-    time_marks: VecDeque<(Revision, UnixMillis)>,
+    /// Each states that no transaction after the revision has an earlier log time, and has the number of offers that
+    /// had closed by then.
+    time_marks: VecDeque<(Revision, UnixMillis, u64)>,
     warming: Warming,
 }
 
@@ -82,7 +84,7 @@ impl Cache {
             log_time: 0,
             max_bytes,
             fill_retention_ms: settings.fill_retention_ms,
-            offers: OfferTable::new(max_bytes - max_bytes / ID_BUDGET_DIVISOR, position.revision),
+            offers: OfferTable::new(max_bytes - max_bytes / ID_BUDGET_DIVISOR),
             ids: IdFilter::default(),
             time_marks: VecDeque::new(),
             warming: Warming::new(map, &slots),
@@ -108,19 +110,15 @@ impl Cache {
         self.log_time
     }
 
-    /// For a new cache that will be nearly full. It then never allocates memory for offers again.
-    pub fn reserve_memory(&mut self, advise_memory: folkring_role::context::MemoryAdvisor) {
-        self.offers.reserve_memory(advise_memory);
+    /// Applies to the memory that the cache allocates from now on.
+    pub fn use_huge_pages(&mut self, advisor: Option<MemoryAdvisor>) {
+        self.offers.advise_huge_pages = advisor;
     }
 
-    pub fn reserved_bytes(&self) -> usize {
-        self.offers.reserved_bytes
-    }
-
-    /// False if only a new cache can use `max_bytes`: reserved memory has a fixed size, and evicted offers do not return.
+    /// False if only a new cache can use `max_bytes`: a cache returns no memory, and evicted offers do not return.
     pub fn can_adopt_budget(&self, max_bytes: usize) -> bool {
-        let is_limited = self.reserved_bytes() > 0 || self.offers.eviction_count > 0;
-        max_bytes >= self.reserved_bytes() && !(is_limited && max_bytes > self.max_bytes)
+        max_bytes - max_bytes / ID_BUDGET_DIVISOR >= self.offers.count_bytes()
+            && (self.offers.eviction_count == 0 || max_bytes <= self.max_bytes)
     }
 
     pub fn set_max_bytes(&mut self, max_bytes: usize) {
@@ -200,25 +198,24 @@ impl Cache {
 
     /// `terms` has those of each post and edit in `group`.
     fn apply_group(&mut self, group: &mut Vec<LoggedChange>, terms: &mut Vec<LoggedTerms>) {
-        self.offers.prefetch_offers(group.iter().map(|(_, change, _)| change.offer_id));
-        let (mut appended_ids, mut append_count) = ([OfferId(0); PREFETCH_GROUP_SIZE], 0);
-        for (_, change, has_terms) in &*group {
-            appended_ids[append_count] = change.offer_id;
-            append_count +=
-                usize::from(has_terms | (change.previous_version == change.offer_id.post_revision()));
-        }
-        self.offers.prefetch_appends(&appended_ids[..append_count]);
+        self.offers.prefetch_offers(group.iter().map(|(_, change, _)| change.offer_id), LAST_PROGRESS_OFFSET);
         self.warming.record_changes(group);
         let mut remaining_terms = terms.iter();
         for (revision, change, has_terms) in &*group {
             if *has_terms {
                 let terms = remaining_terms.next().expect("a post or an edit has one change");
                 let state = terms.build_state(*revision, change);
-                self.offers.insert_offer(change.offer_id, &state, &[terms.identity, terms.wants]);
+                match change.offer_id.post_revision() == *revision {
+                    true => self.offers.insert_post(change.offer_id, &state, &[terms.identity, terms.wants]),
+                    false => {
+                        self.offers.insert_offer(change.offer_id, &state, &[terms.identity, terms.wants])
+                    }
+                }
             } else {
                 self.offers.apply_progress(*revision, change);
             }
         }
+        self.offers.maintain_table(group.len());
         group.clear();
         terms.clear();
     }
@@ -226,12 +223,12 @@ impl Cache {
     /// `log_time` is that of the transactions after `position`.
     fn advance_log_time(&mut self, log_time: UnixMillis) {
         self.log_time = log_time;
-        if self.time_marks.back().is_none_or(|&(_, time)| log_time >= time + MARK_INTERVAL_MS) {
-            self.time_marks.push_back((self.position.revision, log_time));
+        if self.time_marks.back().is_none_or(|&(_, time, _)| log_time >= time + MARK_INTERVAL_MS) {
+            self.time_marks.push_back((self.position.revision, log_time, self.offers.closed_count()));
         }
-        while self.time_marks.get(1).is_some_and(|&(_, time)| time + CLOSED_RETENTION_MS <= log_time) {
+        while self.time_marks.get(1).is_some_and(|&(_, time, _)| time + CLOSED_RETENTION_MS <= log_time) {
             self.time_marks.pop_front();
-            self.offers.dropped_revision = self.time_marks[0].0;
+            self.offers.droppable_count = self.time_marks[0].2;
         }
         self.ids.remove_excess_ids(log_time, self.max_bytes / ID_BUDGET_DIVISOR);
     }
@@ -239,7 +236,7 @@ impl Cache {
     /// Overlaps the cache misses of upcoming checks of a few dozen offers.
     #[inline]
     pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId>) {
-        self.offers.prefetch_offers(offer_ids);
+        self.offers.prefetch_offers(offer_ids, LAST_LOOKUP_OFFSET);
     }
 
     #[inline]
@@ -267,7 +264,7 @@ impl Cache {
 
     /// A lower bound of the log time of `version`, or `None` if the fill horizon may have passed that time.
     fn find_min_close_time(&self, version: Revision) -> Option<UnixMillis> {
-        let &(_, time) = self.time_marks.iter().rfind(|&&(revision, _)| revision < version)?;
+        let &(_, time, _) = self.time_marks.iter().rfind(|&&(revision, ..)| revision < version)?;
         (time.saturating_add(self.fill_retention_ms) >= self.log_time).then_some(time)
     }
 

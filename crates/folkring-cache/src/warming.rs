@@ -118,9 +118,7 @@ impl Cache {
         while offers.peek().is_some() {
             let group: SmallVec<[_; PREFETCH_GROUP_SIZE]> =
                 offers.by_ref().take(PREFETCH_GROUP_SIZE).collect();
-            let offer_ids: SmallVec<[_; PREFETCH_GROUP_SIZE]> = group.iter().map(|offer| offer.0).collect();
-            self.offers.prefetch_offers(offer_ids.iter().copied());
-            self.offers.prefetch_appends(&offer_ids);
+            self.prefetch_offers(group.iter().map(|offer| offer.0));
             for &(offer_id, mut state, terms) in &group {
                 match pending.changes.get(&offer_id) {
                     // The cache has had the newer terms, even if it has evicted them.

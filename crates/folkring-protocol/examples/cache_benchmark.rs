@@ -1,6 +1,6 @@
 //! Measures what following the log costs a proxy's cache, and its memory, while the book keeps its size.
 //!
-//! `cargo run --release -p folkring-protocol --example cache_benchmark -- [SCALE [reserved|huge-pages]]`
+//! `cargo run --release -p folkring-protocol --example cache_benchmark -- [SCALE [WANT_COUNT]]`
 
 use std::time::Duration;
 
@@ -35,6 +35,7 @@ struct Generator {
     position: Position,
     /// The id, the version and the filled quantity of each. The first 3% are in 60% of the legs.
     open_offers: Vec<(OfferId, Revision, u64)>,
+    want_count: usize,
     change_count: u32,
 }
 
@@ -66,7 +67,7 @@ impl Generator {
         let (identity, wants, mut changes) = (&mut Vec::new(), &mut Vec::new(), Vec::new());
         let (member_id, good) = (MemberId(20_000_000), Good(9_999));
         append_value(identity, &OfferIdentity { member_id, give_good: good, ..Default::default() });
-        append_value(wants, &vec![Want { good, limit_give: 40_000, limit_receive: 9_000 }]);
+        append_value(wants, &vec![Want { good, limit_give: 40_000, limit_receive: 9_000 }; self.want_count]);
         let terms = LoggedTerms { lot_size: 0, minimum_fill: 0, expires_at: None, identity, wants };
         for revision in (1..=transaction_count).map(|offset| Revision(previous.revision.0 + offset)) {
             let kind = if has_only_posts { 0 } else { self.random.random_range(0..100) };
@@ -137,15 +138,12 @@ fn main() {
     let (position, max_bytes) = (Position::default(), context.settings.proxy_cache_bytes as usize);
     let mut cache =
         Cache::new(folkring_cache::ALL_SLOTS, position, context.map(), &context.settings, max_bytes);
-    match std::env::args().nth(2).as_deref() {
-        Some("reserved") => cache.reserve_memory(|_| {}),
-        Some("huge-pages") => cache.reserve_memory(huge_pages::advise_huge_pages),
-        mode => assert_eq!(mode, None, "the mode is unknown"),
-    }
+    cache.use_huge_pages(Some(huge_pages::advise_huge_pages));
     let mut generator = Generator {
         random: ChaCha8Rng::seed_from_u64(1),
         position,
         open_offers: Vec::new(),
+        want_count: std::env::args().nth(2).map_or(1, |text| text.parse().expect("WANT_COUNT is an integer")),
         change_count: 0,
     };
     while generator.open_offers.len() < OFFER_COUNT * scale as usize {

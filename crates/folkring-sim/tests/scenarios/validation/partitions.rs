@@ -369,3 +369,16 @@ fn load_of_a_partition_reaches_the_leader() {
     let load_percent = fixture.cluster.get_process_counter(leader, "sequencer_busiest_load_percent");
     assert!(load_percent >= 30, "load_percent is {load_percent}");
 }
+
+#[test]
+fn partition_without_memory_is_healthy_and_leaves_the_offers_to_the_shards() {
+    let configure = |config: &mut SimulationConfig| {
+        add_partitions(config);
+        config.settings.proxy_cache_bytes = 0;
+    };
+    run_configured_scenario(configure, |fixture| {
+        commit_timed_operation(fixture, fixture.proposal.operation.clone());
+        fixture.run_for(SECOND);
+        fixture.assert_branch_reached("cache_unknown_answers");
+    });
+}

@@ -1,0 +1,149 @@
+use std::collections::BTreeMap;
+
+use folkring_book::Slot;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+const BASE_REVISION: Revision = Revision(1 << 40);
+
+fn draw_value(random: &mut StdRng) -> u64 {
+    (random.random::<u64>() >> random.random_range(0..64)) * random.random_range(0..2)
+}
+
+#[test]
+fn uses_nine_tenths_of_its_budget_before_it_evicts() {
+    let (max_bytes, mut offer_count) = (4 << 20, 0);
+    let mut table = OfferTable::new(max_bytes);
+    while table.eviction_count == 0 {
+        offer_count += 1;
+        let version = Revision(BASE_REVISION.0 + offer_count);
+        let state = OfferState { version, terms_version: version, ..Default::default() };
+        table.insert_offer(OfferId::new(version, Slot(0)), &state, &[&[0; 78]]);
+    }
+    // A row and its index entry take about 100 bytes.
+    assert!(offer_count as usize * 100 > max_bytes * 9 / 10, "offer_count is {offer_count}");
+}
+
+#[test]
+fn returns_the_last_write_or_nothing_and_stays_within_its_budget() {
+    for max_bytes in [0, 300, 20_000, 200_000, 4 << 20] {
+        let (random, mut table) = (&mut StdRng::seed_from_u64(1), OfferTable::new(max_bytes));
+        let draw_id = |_| OfferId::new(Revision(BASE_REVISION.0 ^ draw_value(random) >> 13), Slot(7));
+        let offer_ids: Vec<_> = (0..5_000).map(draw_id).collect();
+        let mut expected = BTreeMap::<OfferId, (OfferState, Vec<u8>)>::new();
+        let mut closed_counts = Vec::new();
+        for step in 0..60_000_u64 {
+            let offer_id = offer_ids[random.random_range(0..offer_ids.len())];
+            let version = Revision((1 << 52) + step);
+            closed_counts.push(table.closed_count());
+            table.droppable_count = closed_counts[step.saturating_sub(500) as usize];
+            table.maintain_table(1);
+            let (filled_quantity, status) = (draw_value(random), OfferStatus::ALL[random.random_range(0..4)]);
+            let update =
+                |state: &mut OfferState| *state = OfferState { version, filled_quantity, status, ..*state };
+            if random.random() {
+                let (quantity, lot_size) = (draw_value(random), draw_value(random));
+                let expires_at = Some(draw_value(random)).filter(|&time| time > 0);
+                let state = OfferState {
+                    version,
+                    terms_version: version,
+                    quantity,
+                    lot_size,
+                    expires_at,
+                    ..Default::default()
+                };
+                let terms = vec![step as u8; random.random_range(1..200)];
+                table.insert_offer(offer_id, &state, &[&terms]);
+                expected.insert(offer_id, (state, terms));
+            } else if expected.get(&offer_id).is_none_or(|(state, _)| state.is_open()) {
+                let OfferState { version: previous_version, quantity, .. } =
+                    expected.get(&offer_id).map(|offer| offer.0).unwrap_or_default();
+                let change = Change {
+                    offer_id,
+                    previous_version,
+                    quantity,
+                    filled_quantity,
+                    fill_quantity: 0,
+                    status,
+                };
+                table.apply_progress(version, &change);
+                expected.entry(offer_id).and_modify(|(state, _)| update(state));
+            }
+            let offer_id = offer_ids[random.random_range(0..offer_ids.len())];
+            match (table.get_offer(offer_id), expected.get(&offer_id)) {
+                (Some((state, terms)), expected) => {
+                    assert_eq!(state, expected.unwrap().0);
+                    assert!(terms.starts_with(&expected.unwrap().1));
+                }
+                (None, Some((state, _))) if max_bytes == 4 << 20 => {
+                    assert!(!state.is_open())
+                }
+                (None, _) => {}
+            }
+            assert!(table.get_offer(OfferId::new(offer_id.post_revision(), Slot(8))).is_none());
+            assert!(table.count_bytes() <= max_bytes);
+        }
+        let found_count = expected.keys().filter(|&&offer_id| table.get_offer(offer_id).is_some()).count();
+        assert_eq!(table.count_offers(), found_count);
+        assert!(found_count >= (max_bytes / 400).min(100) && found_count < expected.len());
+    }
+}
+
+fn insert_post(table: &mut OfferTable, number: u64, terms_bytes: usize) -> OfferId {
+    let version = Revision(BASE_REVISION.0 + number);
+    let offer_id = OfferId::new(version, Slot::from_hash(number * 977));
+    let state = OfferState { version, terms_version: version, quantity: 9, ..Default::default() };
+    table.insert_post(offer_id, &state, &[&vec![number as u8; terms_bytes]]);
+    offer_id
+}
+
+fn cancel_offer(table: &mut OfferTable, offer_id: OfferId, revision: Revision) {
+    let (previous_version, status) = (offer_id.post_revision(), OfferStatus::Cancelled);
+    let change =
+        Change { offer_id, previous_version, quantity: 9, filled_quantity: 0, fill_quantity: 0, status };
+    table.apply_progress(revision, &change);
+}
+
+#[test]
+fn every_offer_is_found_while_the_index_grows() {
+    let (mut table, mut offer_ids) = (OfferTable::new(64 << 20), Vec::new());
+    for number in 0..100_000 {
+        offer_ids.push(insert_post(&mut table, number, 10));
+        let earlier_number = number * 7_919 % offer_ids.len() as u64;
+        table.prefetch_offers(
+            [offer_ids[earlier_number as usize], OfferId(1)].into_iter(),
+            LAST_LOOKUP_OFFSET,
+        );
+        assert_eq!(table.get_offer(offer_ids[earlier_number as usize]).unwrap().1[0], earlier_number as u8);
+    }
+    assert!(table.count_bytes() < 100_000 * 34, "{}", table.count_bytes());
+}
+
+/// The book changes from narrow offers to wide ones, which need the narrow ones' pages.
+#[test]
+fn memory_of_closed_offers_is_reused_for_any_size() {
+    let mut table = OfferTable::new(64 << 20);
+    let offer_ids = Vec::from_iter((0..100_000).map(|number| insert_post(&mut table, number, 18)));
+    let byte_count = table.count_bytes();
+    offer_ids
+        .iter()
+        .for_each(|&offer_id| cancel_offer(&mut table, offer_id, Revision(BASE_REVISION.0 + 100_000)));
+    table.maintain_table(offer_ids.len());
+    assert_eq!(table.count_offers(), offer_ids.len(), "no offer is droppable yet");
+    table.droppable_count = table.closed_count();
+    table.maintain_table(offer_ids.len());
+    (100_000..120_000).for_each(|number| _ = insert_post(&mut table, number, 114));
+    assert_eq!((table.count_offers(), table.count_bytes(), table.eviction_count), (20_000, byte_count, 0));
+}
+
+#[test]
+fn version_far_after_the_post_widens_the_row() {
+    let (mut table, revision) = (OfferTable::new(1 << 20), Revision(BASE_REVISION.0 + (1 << 33)));
+    let offer_ids = [1, 2].map(|number| insert_post(&mut table, number, 10));
+    cancel_offer(&mut table, offer_ids[0], revision);
+    let (state, terms) = table.get_offer(offer_ids[0]).unwrap();
+    assert_eq!((state.version, state.status, &terms[..10]), (revision, OfferStatus::Cancelled, &[1; 10][..]));
+    assert!(table.get_offer(offer_ids[1]).unwrap().0.is_open());
+}
