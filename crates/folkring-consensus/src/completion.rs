@@ -1,7 +1,6 @@
 //! The results of the disk jobs of a sequencer's log.
 
 use folkring_wire::NodeId;
-use folkring_wire::hints::Hint;
 use folkring_wire::recovery::LogExcerpt;
 use folkring_wire::sequencer::entry::LogEntry;
 use folkring_wire::sequencer::membership::RaftId;
@@ -27,9 +26,5 @@ pub enum Completion {
     ExcerptRead {
         attempt_id: u64,
         excerpt: LogExcerpt,
-    },
-    HintsRead {
-        to: NodeId,
-        hints: Vec<Hint>,
     },
 }

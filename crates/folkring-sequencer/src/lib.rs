@@ -6,6 +6,7 @@
 
 mod handover;
 mod health;
+mod hint_reports;
 mod leader;
 mod publication;
 mod reachability;
@@ -30,6 +31,7 @@ use folkring_wire::{Message, NodeId};
 
 use self::handover::Handover;
 use self::health::MapSender;
+use self::hint_reports::HintCopier;
 use self::leader::Leader;
 use self::leader::maintenance::Plan;
 use self::publication::{Publication, is_served_by_followers};
@@ -47,6 +49,7 @@ pub struct Sequencer {
     /// The hints that each replica has reported while this sequencer did not lead. Reads would otherwise wait after its
     /// election until it has read the log of a shard's whole outage.
     hint_ranges: BTreeMap<NodeId, Vec<HintRange>>,
+    hint_copier: HintCopier,
     handover: Handover,
     publication: Publication,
     report_expander: ReportExpander,
@@ -67,6 +70,7 @@ impl Sequencer {
             spare_certifier: Some(create_certifier(context)),
             deferred_messages: Vec::new(),
             hint_ranges: BTreeMap::new(),
+            hint_copier: HintCopier::default(),
             handover: Handover::default(),
             publication: Publication::default(),
             report_expander: ReportExpander::default(),
@@ -218,11 +222,6 @@ impl Sequencer {
                     recovery.add_excerpt(context.node_id, attempt_id, excerpt);
                 }
             }
-            Ok(Completion::HintsRead { to, hints }) => {
-                if let Some(leader) = &mut self.leader {
-                    leader.hints.finish_read(context, to, hints);
-                }
-            }
             Err(error) => context.stop_node(format!("the sequencer's log failed: {error}")),
         }
     }
@@ -306,13 +305,11 @@ impl RoleMachine for Sequencer {
                     recovery.handle_reply(context, from, attempt_id, reply);
                 }
             }
+            Message::Hint(HintMessage::Slices(hint)) => {
+                hint_reports::handle_slices(context, self.consensus.log_mut(), from, hint)
+            }
             Message::Hint(HintMessage::Held(ranges)) => {
-                let state = self.consensus.applied();
-                let indexes = state
-                    .map
-                    .list_shards()
-                    .map(|shard_id| (shard_id, state.get_resume_indexes(shard_id).majority));
-                context.send_message(from, Message::Hint(HintMessage::Release(indexes.collect())));
+                self.hint_copier.handle_report(context, self.consensus.log(), from, &ranges);
                 match &mut self.leader {
                     Some(leader) => leader.hints.record_ranges(from, ranges),
                     None => _ = self.hint_ranges.insert(from, ranges),

@@ -231,6 +231,7 @@ impl Shard {
                 context.send_message(sequencer, reply?);
             }
             JobOutcome::RecoveredPageLoaded(page) => self.log_recovery.finish_page_load(page?),
+            JobOutcome::HintsRead(sequencer, reply) => context.send_message(sequencer, reply?),
             JobOutcome::HintsChanged(sequencer, files) => self.hints.finish_job(context, sequencer, files?),
             JobOutcome::Finished(result) => result?,
             JobOutcome::CopyRead(reply) => {
@@ -275,6 +276,9 @@ impl RoleMachine for Shard {
                 self.handle_recovery_request(context, from, attempt_id, request)
             }
             Message::Suffix { attempt_id, suffix } => self.log_recovery.record_suffix(attempt_id, *suffix),
+            Message::FetchedLog { tag, reply } if self.hints.is_fetching(tag) => {
+                self.hints.handle_fetch_reply(context, tag, reply)
+            }
             Message::Hint(message) => {
                 self.hints.handle_message(context, self.replica.file_set, from, message)
             }

@@ -33,6 +33,7 @@ pub enum JobOutcome {
     QueryRead(NodeId, Result<Message>),
     RecoveryReply(NodeId, Result<Message>),
     RecoveredPageLoaded(Result<crate::log_recovery::LoadedPage>),
+    HintsRead(NodeId, Result<Message>),
     HintsChanged(NodeId, Result<Box<HintFiles>>),
     Maintenance(MaintenanceOutcome),
     CopyRead(Result<CopyReply>),

@@ -4,29 +4,59 @@
 //! [stable](crate::certification::Durability) and the feed and all reads wait. A hint makes it stable without that shard.
 //! Hints also list every loop that the shard lacks after the other shards have truncated their logs.
 //!
-//! The leader writes them, a replica stores them, and only a recovery of the sequencers' log reads them. Any sequencer
-//! releases them when its log shows that the shard has caught up. See `journal/bugs/hinted-handoff.md`.
+//! The leader decides which replicas fetch and store them. A recovery of the sequencers' log reads them, and so do the
+//! sequencers of a striped cluster. Any sequencer releases them when its log shows that the shard has caught up. See
+//! `journal/bugs/hinted-handoff.md` and `journal/stable-prefix.md`.
 
 use std::collections::BTreeMap;
 
+use folkring_book::Revision;
 use serde::{Deserialize, Serialize};
 
 use crate::ShardId;
 use crate::batch::{CommittedBatch, Position};
+use crate::map::SlotSet;
 
 /// Consecutive slices of one shard. The list is not empty.
 pub type Hint = (ShardId, Vec<CommittedBatch>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HintMessage {
-    /// Leader to replica, which replies with `Held`.
-    Store(Vec<Hint>),
+    /// Leader to replica, which replies with `Held` after each write. It ignores the request while it executes another.
+    Collect(HintRequest),
     /// Replica to sequencer: all that it has synced, in ascending order. It repeats this while it has any hint.
     Held(Vec<HintRange>),
     /// Sequencer to replica: for each shard, the log index that a majority of its own replicas has on disk.
     Release(BTreeMap<ShardId, u64>),
-    /// Leader to replica, which replies with `Held` unless it is still storing hints.
-    Probe,
+    /// Sequencer to replica, which replies with `Slices` if it has the one after that index.
+    Read {
+        shard_id: ShardId,
+        after_index: u64,
+    },
+    Slices(Hint),
+}
+
+/// Asks for hints of the entries up to `last_index`, or up to the first map that changes the slots of one of `shards`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HintRequest {
+    pub shards: Vec<LaggingShard>,
+    /// The lowest one of `shards`.
+    pub after_index: u64,
+    /// At most the revision at that index.
+    pub after_revision: Revision,
+    pub last_index: u64,
+    /// The leader has truncated these entries, and retains the slices of the only shard.
+    pub is_retained: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LaggingShard {
+    pub shard_id: ShardId,
+    pub after_index: u64,
+    /// Those that it stores at the request's `after_index`.
+    pub slots: SlotSet,
+    /// No later transaction of the requested entries is in those slots.
+    pub last_touched: Revision,
 }
 
 /// The hints hold the shard's slices of the entries after `after_index`, up to `last`.

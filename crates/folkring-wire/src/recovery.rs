@@ -11,6 +11,7 @@ use crate::batch::{CommittedBatch, Control, LogGeneration, Position, slice_batch
 use crate::codec::encode_value;
 use crate::hints::Hint;
 use crate::map::SlotSet;
+use crate::order::Order;
 use crate::stream::CommittedTerms;
 use crate::{Channel, ClusterMap, MachineId};
 
@@ -245,8 +246,11 @@ impl LogExcerpt {
         (self.after_index..=self.last_index).contains(&index)
     }
 
-    /// After a gap, the excerpt starts again.
+    /// After a gap, the excerpt starts again. An order counts as a gap, because a recovery reads no body.
     pub fn append_batch(&mut self, filter: &ExcerptFilter, batch: &CommittedBatch) {
+        if Order::is_order(&batch.transactions) {
+            return;
+        }
         if !self.try_rewind(batch.previous.index) {
             *self = Self {
                 after_index: batch.previous.index,

@@ -57,6 +57,9 @@ pub enum FetchRequest {
     /// Whole stable batches, starting with the one that holds the transaction after this revision. Their only control is
     /// the fill horizon in effect.
     AfterRevision(Revision),
+    /// The slices up to `last_index`, for a witness. Without `slots` no body is read. `shard_id` is present if the slots are
+    /// those of one shard, so that its retained slices can answer.
+    Hints { after_index: u64, last_index: u64, slots: SlotSet, shard_id: Option<ShardId> },
     /// For a log server: the entries after this index, without any content other than an order.
     Orders { after_index: u64 },
 }

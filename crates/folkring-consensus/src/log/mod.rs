@@ -117,6 +117,8 @@ pub struct EntryLog {
     index_points: VecDeque<IndexPoint>,
     unindexed_bytes: usize,
     slices: Arc<RetainedSlices>,
+    /// Consecutive slices after the retained ones, from a witness.
+    copied_hints: Arc<RetainedSlices>,
     terms: TermIndex,
     /// A suffix of the log that includes every entry that is not yet both applied and durable.
     cache: VecDeque<CachedEntry>,
@@ -244,7 +246,7 @@ impl EntryLog {
         (self.cache, self.cache_bytes, self.unapplied_bytes) = (VecDeque::new(), 0, 0);
         self.terms = TermIndex(vec![(state.index(), state.term)]);
         self.positions.push_position(state.position);
-        (self.applied, self.slices) = (state.clone(), slices);
+        (self.applied, self.slices, self.copied_hints) = (state.clone(), slices, Arc::default());
         self.index_points = VecDeque::from([IndexPoint { state, position, applied_at }]);
     }
 
@@ -276,7 +278,10 @@ impl EntryLog {
         self.positions.push_position(batch.position);
         self.unapplied_bytes -= entry.count_bytes();
         self.unindexed_bytes += entry.count_bytes();
-        if self.unindexed_bytes >= context.settings.sequencer_segment_bytes / INDEX_POINTS_PER_SEGMENT {
+        // A point at each map lets `find_map_after` answer without a read.
+        if self.unindexed_bytes >= context.settings.sequencer_segment_bytes / INDEX_POINTS_PER_SEGMENT
+            || matches!(batch.control, Some(folkring_wire::batch::Control::Map(_)))
+        {
             self.add_index_point(context, *position);
         }
         let is_evictable =

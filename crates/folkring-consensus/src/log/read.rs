@@ -9,18 +9,23 @@ use folkring_storage::{LogIterator, LogRecord, Result};
 pub(super) use folkring_wire::batch::append_slice;
 use folkring_wire::batch::{CommittedBatch, Control, slice_batches};
 use folkring_wire::codec::decode_value;
+use folkring_wire::map::SlotSet;
 use folkring_wire::order::Order;
 use folkring_wire::sequencer::entry::{AppliedState, LogEntry};
+use folkring_wire::sequencer::snapshot::RetainedSlices;
 use folkring_wire::stream::{FetchReply, FetchRequest};
 use folkring_wire::stripe::JoinRequest;
 use folkring_wire::{Instant, Message, NodeId};
 
+use super::hints::find_covering_slice;
 use super::{EntryLog, IndexPoint, Record, TermIndex};
 use crate::completion::Completion;
 
 /// Further requests are dropped, and their senders try another sequencer after a timeout.
 const MAX_PENDING_FETCH_COUNT: usize = 64;
 const MAX_READ_AHEAD_BYTES: usize = 1 << 20;
+/// A read that returns no transactions is this many times as long.
+const CONTROL_READ_MULTIPLE: usize = 8;
 
 /// The size and time of the last read for one node.
 pub(super) struct ReadAhead {
@@ -114,7 +119,10 @@ impl EntryLog {
         self.create_reader_at(self.find_index_point(|state| state.index() <= index)?)
     }
 
-    fn find_index_point(&self, is_early_enough: impl Fn(&AppliedState) -> bool) -> Option<&IndexPoint> {
+    pub(super) fn find_index_point(
+        &self,
+        is_early_enough: impl Fn(&AppliedState) -> bool,
+    ) -> Option<&IndexPoint> {
         self.index_points
             .get(self.index_points.partition_point(|point| is_early_enough(&point.state)).checked_sub(1)?)
     }
@@ -137,8 +145,15 @@ impl EntryLog {
         request: FetchRequest,
         stable_revision: Revision,
     ) {
+        if let Some(slices) = self.fetch_slices(context, &self.copied_hints, &request) {
+            context.count_event("sequencer_copied_hints_served");
+            return context
+                .send_message(from, Message::FetchedLog { tag, reply: FetchReply::Batches(slices) });
+        }
         let point = match request {
-            FetchRequest::AfterIndex { index, .. } | FetchRequest::Orders { after_index: index } => {
+            FetchRequest::AfterIndex { index, .. }
+            | FetchRequest::Orders { after_index: index }
+            | FetchRequest::Hints { after_index: index, .. } => {
                 self.find_index_point(|state| state.index() <= index)
             }
             FetchRequest::AfterRevision(revision) => {
@@ -172,21 +187,39 @@ impl EntryLog {
 
     /// Answers a request that starts before the log, which only retained slices can satisfy.
     fn fetch_truncated(&self, context: &mut Context, request: &FetchRequest) -> FetchReply {
-        if let FetchRequest::AfterIndex { index, slice: Some((shard_id, slots)) } = request
-            && let Some(slices) =
-                self.slices.get(shard_id).filter(|slices| slices[0].previous.index <= *index)
-            && !slices.iter().any(|slice| is_abandoned_by(slice, *index))
-        {
-            context.count_event("sequencer_retained_slices_served");
-            let mut byte_count = 0;
-            let requested = slices.iter().filter(|slice| slice.position.index > *index).take_while(|slice| {
-                let is_within_limit = byte_count < context.settings.fetch_bytes;
-                byte_count += slice.count_bytes();
-                is_within_limit
-            });
-            return FetchReply::Batches(slice_batches(requested, slots));
-        }
-        FetchReply::Truncated { oldest: self.index_points[0].state.position }
+        let Some(slices) = self.fetch_slices(context, &self.slices, request) else {
+            return FetchReply::Truncated { oldest: self.index_points[0].state.position };
+        };
+        context.count_event("sequencer_retained_slices_served");
+        FetchReply::Batches(slices)
+    }
+
+    /// Returns `None` unless `request` is for one shard, and `source` has its next slice.
+    fn fetch_slices(
+        &self,
+        context: &Context,
+        source: &RetainedSlices,
+        request: &FetchRequest,
+    ) -> Option<Vec<CommittedBatch>> {
+        let (shard_id, slots, index, last_index) = match request {
+            FetchRequest::AfterIndex { index, slice: Some((shard_id, slots)) } => {
+                (shard_id, slots, *index, u64::MAX)
+            }
+            FetchRequest::Hints { after_index, last_index, slots, shard_id: Some(shard_id) } => {
+                (shard_id, slots, *after_index, *last_index)
+            }
+            _ => return None,
+        };
+        let slices = source.get(shard_id)?;
+        find_covering_slice(slices, index + 1).filter(|next| !is_abandoned_by(next, index))?;
+        let mut byte_count = 0;
+        let requested = slices.iter().filter(|slice| slice.position.index > index).take_while(|slice| {
+            let is_within_limit =
+                byte_count < context.settings.fetch_bytes && slice.previous.index < last_index;
+            byte_count += slice.count_bytes();
+            is_within_limit
+        });
+        Some(slice_batches(requested, slots))
     }
 }
 
@@ -213,6 +246,20 @@ fn read_reply(
                 reader.read_measured(is_requested, count_reply_bytes, max_bytes)?.1,
                 slice.map(|(_, slots)| slots),
             )
+        }
+        FetchRequest::Hints { after_index, last_index, slots, .. } => {
+            let (reader, is_requested) = (
+                EntryReader { last_index: last_index.min(reader.last_index), ..reader },
+                |batch: &CommittedBatch| batch.position.index > after_index,
+            );
+            if slots == SlotSet::default() {
+                let (_, mut entries) =
+                    reader.read_entries(is_requested, max_bytes * CONTROL_READ_MULTIPLE)?;
+                entries.iter_mut().for_each(|entry| entry.transactions.clear());
+                (entries, Some(slots))
+            } else {
+                (reader.read_measured(is_requested, count_reply_bytes, max_bytes)?.1, Some(slots))
+            }
         }
         FetchRequest::AfterRevision(revision) => {
             (read_after_revision(reader, revision, stable_revision, max_bytes)?, None)

@@ -65,6 +65,7 @@ impl EntryLog {
             applied: AppliedState::default(),
             positions: Default::default(),
             index_points: VecDeque::new(),
+            copied_hints: Default::default(),
             unindexed_bytes: 0,
             slices: Default::default(),
             terms: Default::default(),

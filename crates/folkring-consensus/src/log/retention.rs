@@ -11,13 +11,14 @@ use std::sync::Arc;
 use folkring_book::Revision;
 use folkring_role::{Context, DiskLane, Pacer};
 use folkring_storage::{LogPosition, Result, write_atomic_file};
-use folkring_wire::batch::{Control, slice_batch};
+use folkring_wire::batch::{CommittedBatch, Control, slice_batch};
 use folkring_wire::codec::encode_value;
 use folkring_wire::order::Order;
 use folkring_wire::sequencer::snapshot::{RetainedSlices, Snapshot};
 use folkring_wire::{ClusterMap, Instant, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::hints::find_covering_slice;
 use super::read::{EntryReader, append_slice};
 use super::{EntryLog, IndexPoint, Vote};
 use crate::completion::Completion;
@@ -71,6 +72,9 @@ impl EntryLog {
             return;
         }
         let is_due = self.retention.pacer.poll_periodic(context, context.settings.health_interval());
+        if is_due {
+            self.release_copied_hints();
+        }
         if is_due
             && let Some(point) =
                 self.select_repair_point(context).or_else(|| self.select_truncation_point(context))
@@ -110,11 +114,12 @@ impl EntryLog {
         let resume_indexes =
             self.applied.map.list_shards().map(|shard_id| self.applied.get_resume_indexes(shard_id));
         let resume_index = resume_indexes.map(|indexes| indexes.all_replicas).min()?;
+        let max_index = self.durable_commit_index.min(self.find_sliceable_end());
         let point_count = self.index_points.partition_point(|point| {
             let later_bytes = self.count_bytes_after(point);
             let is_expired = point.applied_at + settings.revision_retention() <= context.now;
             let is_needed = point.state.index() > resume_index && later_bytes < settings.replica_log_bytes;
-            point.state.index() <= self.durable_commit_index
+            point.state.index() <= max_index
                 && point.state.position.revision <= self.retention.stable_revision
                 && (later_bytes > max_bytes || (is_expired && !is_needed))
         });
@@ -135,9 +140,10 @@ impl EntryLog {
         let (Some(position), Some(mut reader)) = (point.position, self.create_reader(first_index)) else {
             return;
         };
+        let copied_hints = self.copied_hints.clone();
         let (vote, slices, file_system) = (self.vote, self.slices.clone(), self.file_system.clone());
         self.start_job(context, move || {
-            let slices = extend_slices(&slices, &resume_indexes, &mut reader, end_index, usize::MAX)?;
+            let slices = extend_slices(&slices, &copied_hints, &resume_indexes, &mut reader, end_index)?;
             let Some(slices) = slices.filter(|_| reader.state.index() >= end_index).map(Arc::new) else {
                 return Ok(RetentionCompletion::Checkpointed(None));
             };
@@ -182,13 +188,13 @@ impl EntryLog {
 }
 
 /// Returns the slices from each shard's resume index to `end_index`. They end earlier at an entry that is corrupt or not yet
-/// on disk, or after `max_bytes` of new transactions. Returns `None` if they would include an order.
-pub(super) fn extend_slices(
+/// on disk. Returns `None` if `copied_hints` lacks the slice of an order.
+fn extend_slices(
     previous: &RetainedSlices,
+    copied_hints: &RetainedSlices,
     resume_indexes: &BTreeMap<ShardId, u64>,
     reader: &mut EntryReader,
     end_index: u64,
-    max_bytes: usize,
 ) -> Result<Option<RetainedSlices>> {
     let mut retained = previous.clone();
     retained.retain(|shard_id, slices| {
@@ -200,20 +206,29 @@ pub(super) fn extend_slices(
         resume_indexes.keys().map(|&shard_id| map.collect_stored_slots(shard_id)).collect()
     };
     let mut slot_sets = list_slot_sets(&reader.state.map);
-    let mut byte_count = 0;
-    while reader.state.index() < end_index && byte_count < max_bytes {
+    while reader.state.index() < end_index {
         let Some((_, mut batch)) = reader.read_entry()? else { break };
-        if !resume_indexes.is_empty() && Order::is_order(&batch.transactions) {
-            return Ok(None);
-        }
         batch.control.take_if(|control| *control == Control::CompareHashes);
         batch.remove_dependencies();
         for ((&shard_id, &resume_index), slots) in resume_indexes.iter().zip(&slot_sets) {
             if batch.position.index > resume_index {
-                let mut slice = slice_batch(&batch, slots);
-                // Releases the unused capacity of the slice's buffer.
-                slice.transactions = slice.transactions.to_vec().into();
-                byte_count += slice.transactions.len();
+                let transactions = if Order::is_order(&batch.transactions) {
+                    let copies = copied_hints.get(&shard_id);
+                    let Some(copy) =
+                        copies.and_then(|copies| find_covering_slice(copies, batch.position.index))
+                    else {
+                        return Ok(None);
+                    };
+                    if copy.position == batch.position {
+                        copy.transactions.clone()
+                    } else {
+                        Default::default()
+                    }
+                } else {
+                    slice_batch(&batch, slots).transactions
+                };
+                // The copy releases the unused capacity of the buffer.
+                let slice = CommittedBatch { transactions: transactions.to_vec().into(), ..batch.clone() };
                 append_slice(retained.entry(shard_id).or_default(), slice);
             }
         }

@@ -165,6 +165,11 @@ impl DurabilityTracker {
         self.hinted_revisions[shard_id.index()] = revision;
     }
 
+    /// No later committed transaction is in a slot that the shard owned at its commit.
+    pub fn get_last_touched(&self, shard_id: ShardId) -> Revision {
+        self.fence_timers[shard_id.index()].last_touched
+    }
+
     /// Whether a transaction after `revision` may touch the shard and not be durable there.
     pub fn has_unsynced_commit(&self, shard_id: ShardId, revision: Revision) -> bool {
         self.fence_timers[shard_id.index()].last_touched

@@ -1,15 +1,15 @@
-//! Writes [hints](folkring_wire::hints) for the shards that lag, and tracks how far a majority of the witness has them.
+//! Makes a witness collect [hints](folkring_wire::hints) for the shards that lag, and tracks how far its majority has them.
 //!
 //! A replaced replica deletes its log and its hints, and a successor's copy includes neither. So this module also decides
 //! whether a recovery could still complete every other shard without them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use folkring_book::Revision;
+use folkring_book::{Revision, SLOT_COUNT, Slot};
 use folkring_consensus::log::EntryLog;
 use folkring_controller::health::HealthTable;
 use folkring_role::Context;
-use folkring_wire::hints::{Hint, HintMessage, HintRange};
+use folkring_wire::hints::{HintMessage, HintRange, HintRequest, LaggingShard};
 use folkring_wire::map::REPLICA_COUNT;
 use folkring_wire::{ClusterMap, Instant, MachineId, Message, NodeId, Role, ShardId};
 
@@ -25,11 +25,10 @@ const WITNESS_TIMEOUT_COUNT: u32 = 4;
 #[derive(Default)]
 struct WitnessReplica {
     ranges: Vec<HintRange>,
-    is_reading: bool,
     awaits_reply: bool,
-    /// When the last write or probe started.
+    /// When the last request was sent.
     written_at: Option<Instant>,
-    /// The log index that it was to reach. A write has a limited size, so it can end earlier.
+    /// The log index that it was to reach. A map can end the collection earlier.
     end_index: u64,
 }
 
@@ -167,15 +166,6 @@ impl HintWriter {
         }
     }
 
-    pub fn finish_read(&mut self, context: &mut Context, to: NodeId, hints: Vec<Hint>) {
-        let Some(replica) = self.replicas.get_mut(&to) else { return };
-        (replica.is_reading, replica.awaits_reply) = (false, !hints.is_empty());
-        if replica.awaits_reply {
-            context.count_event("sequencer_hint_writes");
-            context.send_message(to, Message::Hint(HintMessage::Store(hints)));
-        }
-    }
-
     fn list_lagging_shards(
         &mut self,
         context: &Context,
@@ -291,8 +281,8 @@ impl HintWriter {
         node_id: NodeId,
         lagging: &[ShardId],
     ) {
-        let mut after_indexes = BTreeMap::from_iter(
-            lagging.iter().map(|&shard_id| (shard_id, self.find_reported_end(log, node_id, shard_id).0)),
+        let mut starts = Vec::from_iter(
+            lagging.iter().map(|&shard_id| (self.find_reported_end(log, node_id, shard_id), shard_id)),
         );
         let (replica, settings) = (self.replicas.entry(node_id).or_default(), &context.settings);
         let lacks_transactions = |&shard_id: &ShardId| {
@@ -308,13 +298,8 @@ impl HintWriter {
         } else {
             settings.revision_retention() / REFRESH_COUNT
         };
-        if replica.is_reading || replica.written_at.is_some_and(|time| !context.is_due(time + interval)) {
+        if replica.written_at.is_some_and(|time| !context.is_due(time + interval)) {
             return;
-        }
-        // The hints may still be in transit, and copies of them would saturate a slow link.
-        if replica.awaits_reply {
-            replica.written_at = Some(context.now);
-            return context.send_message(node_id, Message::Hint(HintMessage::Probe));
         }
         // A recovery continues from the furthest shard, so no hint may be beyond the replica that stores it.
         let end_index = tracker
@@ -322,10 +307,49 @@ impl HintWriter {
             .get(&node_id)
             .map_or(0, |report| report.durable_index)
             .min(log.applied().index());
-        after_indexes.retain(|_, index| *index < end_index);
-        replica.is_reading = log.start_hint_read(context, node_id, after_indexes, end_index);
-        if replica.is_reading {
-            (replica.written_at, replica.end_index) = (Some(context.now), end_index);
+        starts.retain(|&((index, _), _)| index < end_index);
+        if let Some(request) = build_request(log, tracker, starts, end_index) {
+            (replica.written_at, replica.end_index, replica.awaits_reply) =
+                (Some(context.now), end_index, true);
+            context.count_event("sequencer_hint_writes");
+            context.send_message(node_id, Message::Hint(HintMessage::Collect(request)));
         }
     }
+}
+
+/// `starts` has the log index and the revision after which each shard needs hints.
+fn build_request(
+    log: &EntryLog,
+    tracker: &DurabilityTracker,
+    mut starts: Vec<((u64, Revision), ShardId)>,
+    mut last_index: u64,
+) -> Option<HintRequest> {
+    starts.sort_unstable();
+    let &((after_index, after_revision), _) = starts.first()?;
+    let map = log.find_map_after(after_index);
+    if map.is_none() {
+        starts.truncate(1);
+        last_index = last_index.min(log.get_base_index());
+    }
+    let shards = starts.into_iter().map(|((after_index, _), shard_id)| {
+        // The leader does not count the transactions of a moving slot for its destination.
+        let settled_map =
+            map.filter(|map| !map.slot_moves.values().any(|&destination| destination == shard_id));
+        LaggingShard {
+            shard_id,
+            after_index,
+            slots: map.map_or_else(
+                || (0..SLOT_COUNT as u16).map(Slot).collect(),
+                |map| map.collect_stored_slots(shard_id),
+            ),
+            last_touched: settled_map.map_or(Revision(u64::MAX), |_| tracker.get_last_touched(shard_id)),
+        }
+    });
+    Some(HintRequest {
+        shards: shards.collect(),
+        after_index,
+        after_revision,
+        last_index,
+        is_retained: map.is_none(),
+    })
 }

@@ -1,6 +1,8 @@
 //! A write is acknowledged when its dependency is stable, replicas apply only stable entries, and a recovery drops exactly
 //! the writes that depend on a lost one.
 
+mod striped;
+
 use folkring_book::{
     Effect, Offer, OfferStatus, Operation, Proposal, Put, PutResult, Reopen, VersionCheck, WriteRequest,
     WriteResult,

@@ -51,7 +51,7 @@ pub fn read_first_offer(fixture: &mut Fixture) -> Offer {
     offers[0].clone()
 }
 
-fn post_to_other_shards(fixture: &mut Fixture, duration: Microseconds) {
+pub fn post_to_other_shards(fixture: &mut Fixture, duration: Microseconds) {
     for _ in 0..duration / (100 * MILLISECOND) {
         for offer_index in [1, 2] {
             let operation = Operation::Post(Workload::create_terms(fixture.offers[offer_index].member_id, 1));

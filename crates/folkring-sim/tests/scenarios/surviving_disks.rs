@@ -322,7 +322,12 @@ fn dropped_write_is_neither_acknowledged_nor_kept_by_a_returning_replica() {
             fixture.cluster.restart_node(ahead);
             fixture.wait_until_healthy();
             assert!(fixture.cluster.log.dropped_revisions().contains(&revision));
-            assert_eq!(fixture.cluster.get_process_counter(ahead, "shard_rebuilds"), 1);
+            // It needs a copy if its last stable position precedes those of the surveyed replicas.
+            let names = ["shard_unapplied_slices_replaced", "shard_rebuilds"];
+            assert_eq!(
+                names.map(|name| fixture.cluster.get_process_counter(ahead, name)).iter().sum::<u64>(),
+                1
+            );
         },
     );
 }

@@ -140,7 +140,7 @@ fn reads_continue_when_every_witness_is_slow() {
     fixture.stall_machine_logs();
     let mut first_witness = Vec::new();
     fixture.cluster.network.set_filter(move |envelope| match &envelope.message {
-        Message::Hint(HintMessage::Store(_))
+        Message::Hint(HintMessage::Collect(_))
             if first_witness.len() < 3 && !first_witness.contains(&envelope.to) =>
         {
             first_witness.push(envelope.to);

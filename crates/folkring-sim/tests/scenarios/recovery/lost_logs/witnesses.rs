@@ -38,7 +38,7 @@ fn count_hint_bytes(fixture: &mut Fixture) -> Rc<Cell<usize>> {
     let (lagging, byte_count) = (fixture.get_replicas(), Rc::new(Cell::new(0)));
     let recorded_count = byte_count.clone();
     fixture.intercept_messages(MessageFate::Drop, move |envelope| {
-        if matches!(envelope.message, Message::Hint(HintMessage::Store(_))) {
+        if matches!(envelope.message, Message::FetchedLog { .. }) && !lagging.contains(&envelope.to) {
             recorded_count.set(recorded_count.get() + encode_value(&envelope.message).len());
         }
         carries_log(&envelope.message) && lagging.contains(&envelope.to)
@@ -308,7 +308,7 @@ fn post_to_third_shard(fixture: &mut Fixture) {
 
 fn block_hints(fixture: &mut Fixture, is_blocked: impl Fn(NodeId) -> bool + 'static) {
     fixture.intercept_messages(MessageFate::Drop, move |envelope| {
-        matches!(envelope.message, Message::Hint(HintMessage::Store(_))) && is_blocked(envelope.to)
+        matches!(envelope.message, Message::Hint(HintMessage::Collect(_))) && is_blocked(envelope.to)
     });
 }
 
