@@ -3,9 +3,9 @@
 //! Every answer holds at the cache's revision, so the certifier treats it like a replica's. What the cache lacks is
 //! unknown, never missing. A [`LogFollower`] supplies it with the log. See `journal/proxy-cache.md`.
 
-mod answers;
 mod follower;
 mod ids;
+mod lookups;
 mod offers;
 mod server;
 #[cfg(test)]
@@ -27,6 +27,7 @@ use folkring_wire::{ClusterMap, Settings};
 
 pub use self::follower::{LogFollower, rank_replicas_by_zone};
 use self::ids::{IdFilter, TimedId};
+pub use self::lookups::{CheckWriter, LookupCounts, decode_answers};
 use self::offers::{LAST_LOOKUP_OFFSET, LAST_PROGRESS_OFFSET, OfferTable};
 pub use self::server::CacheServer;
 use self::warming::Warming;

@@ -12,7 +12,7 @@ use folkring_wire::status::RoleStatus;
 use folkring_wire::validation::{BatchName, ValidationPart};
 use folkring_wire::{Instant, Message, NodeId};
 
-use crate::{Cache, LogFollower, rank_replicas_by_zone};
+use crate::{Cache, LogFollower, LookupCounts, rank_replicas_by_zone};
 
 const MAX_WAITING_COUNT: usize = 4_096;
 
@@ -30,8 +30,13 @@ pub struct CacheServer {
     generation: LogGeneration,
     /// Oldest first.
     waiting: VecDeque<WaitingLookup>,
-    check_count: u64,
-    unknown_count: u64,
+    counts: LookupCounts,
+}
+
+/// A copy that is still filling would answer first, because it knows nothing, and send the checks to the shards.
+fn get_serving_cache<'a>(follower: &'a LogFollower, context: &Context) -> Result<&'a Cache, &'static str> {
+    let cache = follower.get_current_cache(context, Revision(0)).ok_or("waiting for the log")?;
+    if cache.is_warm() { Ok(cache) } else { Err("copying its slots") }
 }
 
 impl CacheServer {
@@ -40,8 +45,7 @@ impl CacheServer {
             follower: LogFollower::new(context),
             generation: LogGeneration::from_map_version(context.map().version),
             waiting: VecDeque::new(),
-            check_count: 0,
-            unknown_count: 0,
+            counts: LookupCounts::default(),
         }
     }
 
@@ -49,22 +53,14 @@ impl CacheServer {
         self.follower.cache.as_ref()
     }
 
-    /// A copy that is still filling would answer first, because it knows nothing, and send the checks to the shards.
-    fn get_serving_cache(&self, context: &Context) -> Result<&Cache, &'static str> {
-        let cache = self.follower.get_current_cache(context, Revision(0)).ok_or("waiting for the log")?;
-        if cache.is_warm() { Ok(cache) } else { Err("copying its slots") }
-    }
-
     /// Replies, or returns `lookup` if it must wait for the log.
     fn answer_lookup(&mut self, context: &mut Context, lookup: WaitingLookup) -> Option<WaitingLookup> {
         let mut reply = CacheReply::create_refusal(lookup.round, context.load_percent);
-        match self.get_serving_cache(context) {
+        match get_serving_cache(&self.follower, context) {
             Ok(cache) if cache.revision() >= lookup.part.min_revision => {
-                let (answers, check_count, unknown_count) = cache.answer_part(&lookup.part);
+                let answers = cache.answer_checks(&lookup.part.checks, &mut self.counts);
                 (reply.position, reply.revision) = (cache.get_covering_position(), cache.revision());
                 (reply.log_time, reply.answers) = (cache.log_time(), Some(answers.into()));
-                self.check_count += check_count;
-                self.unknown_count += unknown_count;
             }
             Ok(_) if self.waiting.len() < MAX_WAITING_COUNT && !context.is_due(lookup.deadline) => {
                 return Some(lookup);
@@ -116,13 +112,14 @@ impl RoleMachine for CacheServer {
 
     fn publish_counters(&self, context: &mut Context) {
         self.cache().inspect(|cache| cache.publish_counters(context));
-        context.set_gauge("cache_checks", self.check_count);
-        context.set_gauge("cache_unknown_answers", self.unknown_count);
+        context.set_gauge("cache_checks", self.counts.check_count);
+        context.set_gauge("cache_unknown_answers", self.counts.unknown_count);
+        context.set_gauge("cache_lookup_bytes", self.counts.byte_count);
     }
 
     fn get_status(&self, context: &Context) -> RoleStatus {
         let revision = self.cache().map_or(Revision(0), Cache::revision);
-        RoleStatus::from_problem(revision, self.get_serving_cache(context).err())
+        RoleStatus::from_problem(revision, get_serving_cache(&self.follower, context).err())
     }
 
     fn get_health_recipient(&self, context: &Context) -> Option<NodeId> {

@@ -7,24 +7,35 @@ mod routes;
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use folkring_book::Revision;
+use folkring_cache::{CheckWriter, decode_answers};
 use folkring_role::Context;
-use folkring_wire::codec::decode_values;
 use folkring_wire::message::CacheReply;
-use folkring_wire::validation::{Answer, BatchName};
+use folkring_wire::validation::{BatchName, ValidationPart};
 use folkring_wire::{Instant, NodeId};
 
 use self::routes::{AskedCopies, Routes};
 use crate::allocate_batch_name;
 use crate::request::{Observation, Request};
-use crate::round::{PartBuilder, RoundRequests, Target};
+use crate::round::{RoundRequests, Target};
 
 /// Bounds the size of a reply and the time that a cache spends on one message.
 const MAX_ROUND_REQUESTS: usize = 2_048;
 
+#[derive(Default)]
+struct PartBuilder {
+    checks: CheckWriter,
+    targets: Vec<Target>,
+    /// The lowest revision that a request needs, and the highest that one needs which has come back.
+    least_revision: Option<Revision>,
+    awaited_revision: Revision,
+}
+
 struct Part {
     /// Those that have not refused.
     copies: AskedCopies,
+    checks: Bytes,
     targets: Vec<Target>,
 }
 
@@ -108,17 +119,19 @@ impl PartitionLookups {
         // A part waits for the least that any of its requests needs, so that a few cannot delay the others. Those few come
         // back in the next round, and then it waits for them.
         let mut builders = Vec::new();
-        builders.resize_with(self.routes.count_partitions(), || (PartBuilder::default(), Revision(u64::MAX)));
+        builders.resize_with(self.routes.count_partitions(), PartBuilder::default);
         let mut requests = RoundRequests::default();
         for (request, required_revision) in queued {
             let (request_index, want_limit) = (requests.get_next_index(), request.task.compute_want_limit());
             let mut check_count = 0;
             request.task.visit_checks(&context.settings, |check| {
-                let (builder, least_revision) = &mut builders[self.routes.get_partition_index(check.slot())];
-                builder.append_check(&check, want_limit, (request_index, check_count));
-                *least_revision = required_revision.min(*least_revision);
+                let builder = &mut builders[self.routes.get_partition_index(check.slot())];
+                builder.checks.append_check(&check, want_limit);
+                builder.targets.push((request_index, check_count));
+                builder.least_revision =
+                    Some(required_revision.min(builder.least_revision.unwrap_or(required_revision)));
                 if request.has_awaited_partition {
-                    builder.min_revision = builder.min_revision.max(required_revision);
+                    builder.awaited_revision = builder.awaited_revision.max(required_revision);
                 }
                 check_count += 1;
             });
@@ -127,13 +140,17 @@ impl PartitionLookups {
         let name = allocate_batch_name(context, &mut self.last_sequence);
         let deadline = context.now + context.get_silence_timeout();
         let mut round = Round { requests, parts: Vec::new(), started_at: context.now, deadline };
-        for (index, (mut builder, least_revision)) in builders.into_iter().enumerate() {
-            if !builder.targets.is_empty() {
-                builder.min_revision = builder.min_revision.max(least_revision).max(min_revision);
-                let (part, targets) = builder.into_part(context.node_id);
-                let copies = self.routes.send_part(context, index, name, part, deadline);
-                round.parts.push(Part { copies, targets });
-            }
+        for (index, builder) in builders.into_iter().enumerate() {
+            let Some(least_revision) = builder.least_revision else { continue };
+            let checks = Bytes::from(builder.checks.into_bytes());
+            let part = ValidationPart {
+                replica: context.node_id,
+                min_revision: least_revision.max(builder.awaited_revision).max(min_revision),
+                checks: checks.clone(),
+                want_limits: Vec::new(),
+            };
+            let copies = self.routes.send_part(context, index, name, part, deadline);
+            round.parts.push(Part { copies, checks, targets: builder.targets });
         }
         context.count_event("proxy_partition_rounds");
         context.request_poll(deadline);
@@ -153,9 +170,8 @@ impl PartitionLookups {
         if let Some(answers) = &reply.answers {
             self.round_load_percent = self.round_load_percent.max(reply.load_percent);
             let CacheReply { revision, log_time, position, .. } = reply;
-            let mut answers = decode_values::<Option<Answer>>(answers);
-            for target in round.parts.swap_remove(part_index).targets {
-                let answer = answers.next().expect("a reply has one answer per check");
+            let part = round.parts.swap_remove(part_index);
+            for (target, answer) in part.targets.into_iter().zip(decode_answers(&part.checks, answers)) {
                 let answer = answer.map(|answer| (Observation { answer, revision, log_time }, position));
                 self.finished.extend(round.requests.finish_check(target, answer));
             }

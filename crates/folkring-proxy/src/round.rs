@@ -1,5 +1,4 @@
-//! What the rounds to the shards and to the cache partitions share: the checks for one destination, and the requests
-//! that wait for their answers.
+//! The parts of a round to the shards, and the requests that wait for the answers of shards or of cache partitions.
 
 use folkring_book::Revision;
 use folkring_wire::NodeId;

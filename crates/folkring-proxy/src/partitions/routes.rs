@@ -93,7 +93,7 @@ impl Routes {
                 if !state.probe_pacer.try_acquire(context, context.settings.stream_heartbeat()) {
                     continue;
                 }
-                (part.checks, part.want_limits) = Default::default();
+                part.checks.clear();
             } else if asked.len() < ASKED_COPY_COUNT {
                 state.unavailable_at.get_or_insert(deadline);
                 asked.push(replica);

@@ -16,8 +16,7 @@ pub struct CacheReply {
     pub position: Position,
     pub log_time: UnixMillis,
     pub load_percent: u8,
-    /// An encoded `Option<Answer>` for each check, of which `None` leaves the check to a shard. A copy that lags or is
-    /// still filling gives no answers.
+    /// One for each check; `folkring_cache` encodes both. A copy that lags or is still filling gives none.
     pub answers: Option<Bytes>,
 }
 
