@@ -142,8 +142,6 @@ impl Connection {
 
     fn open_replica(&self, goods: Vec<u32>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move {
-            Ok(Replica(ProcessBound::new(LiveBook::open_for_goods(&client, goods).await?.into())))
-        }))
+        Ok(Call::new(async move { Ok(Replica::new(LiveBook::open_for_goods(&client, goods).await?)) }))
     }
 }

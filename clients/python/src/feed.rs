@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use folkring_api::{ChangeEvent, convert_event_to_json};
 use folkring_api::columns::decode_changes;
+use folkring_api::{ChangeEvent, convert_event_to_json};
 use folkring_book::{Offer, OfferChange, Revision};
 use folkring_client::{Feed, MemberEvents};
 use pyo3::prelude::*;

@@ -1,6 +1,7 @@
 //! The native module of the Python package. Retries, batching, failover and the replica stay in Rust.
 //! Requests and responses cross the boundary in the API's JSON mapping.
 
+mod arrays;
 mod book;
 mod call;
 mod connection;

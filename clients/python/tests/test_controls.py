@@ -45,7 +45,9 @@ def test_waits_out_a_rate_and_reports_the_other_quotas(client: Client) -> None:
         assert client.get_controls() == Controls(False, (), {"admin": 20}, 30)
         results = client.write_batch(build_post(81) for _ in range(32))
         refusals = [result for result in results if result.outcome is not Outcome.COMMITTED]
-        assert [(result.reason, result.retry_after_s) for result in refusals] == [("QUOTA_EXCEEDED", None)] * 2
+        assert [(result.reason, result.retry_after_s) for result in refusals] == [
+            ("QUOTA_EXCEEDED", None)
+        ] * 2
         client.set_write_quota("admin", 0)
         assert client.write(build_post(82)).reason == "QUOTA_EXCEEDED"
     finally:

@@ -8,7 +8,9 @@ from folkring import AsyncClient, ChangeEvent, Client, Leg, Post, Proposal, Want
 def test_member_learns_of_a_fill_and_to_whom_to_deliver(client: Client) -> None:
     events = client.follow_member_events(91)
     start = next(events)
-    posts = [Post(member_id=90 + i, give_good=i, quantity=5, wants=[Want((i + 2) % 3, 1, 1)]) for i in range(3)]
+    posts = [
+        Post(member_id=90 + i, give_good=i, quantity=5, wants=[Want((i + 2) % 3, 1, 1)]) for i in range(3)
+    ]
     offers = [result.get_offer() for result in client.write_batch(posts)]
     legs = [Leg(offer_id=offer.offer_id, version=offer.version, quantity=2) for offer in offers]
     receipt = client.write(Proposal(legs=legs)).raise_for_outcome().receipt

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use folkring_api::columns::{decode_changes, decode_offers};
+use folkring_api::columns::{Decoder, decode_changes};
 use folkring_api::v1::{self, Reason};
-use folkring_book::{OfferChange, Revision};
+use folkring_book::{OfferChange, Revision, SLOT_COUNT};
 use futures::TryStreamExt;
 use tokio::sync::{mpsc, watch};
 
@@ -23,6 +23,8 @@ const MAX_BUFFERED_FEED_BYTES: usize = 256 << 20;
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause before a download with a token that was denied, and may have been replaced since.
 const DENIAL_BACKOFF: Duration = Duration::from_secs(1);
+/// Limits the estimate of the book's size from its first parts, which may hold one large member.
+const MAX_RESERVE_FACTOR: usize = 16;
 
 pub enum BookUpdate {
     /// Replaces the replica. Always the first update.
@@ -45,17 +47,27 @@ impl Client {
 
     /// Like [`Self::follow_book`], for the offers that give one of `goods`. An empty list selects all offers.
     pub fn follow_book_for_goods(&self, goods: Vec<u32>) -> mpsc::Receiver<Result<BookUpdate>> {
+        self.follow_book_with_reuse(goods, mpsc::channel(1).1)
+    }
+
+    /// After each [`BookUpdate::Invalidated`], the next download refreshes the replica that `returned_replicas` yields.
+    pub(crate) fn follow_book_with_reuse(
+        &self,
+        goods: Vec<u32>,
+        mut returned_replicas: mpsc::Receiver<BookReplica>,
+    ) -> mpsc::Receiver<Result<BookUpdate>> {
         let (sender, updates) = mpsc::channel(UPDATE_QUEUE_LENGTH);
         let client = self.clone();
         tokio::spawn(async move {
-            let mut progress = DownloadProgress::default();
+            let (mut progress, mut book) = (DownloadProgress::default(), BookReplica::default());
             loop {
                 let error = tokio::select! {
-                    Err(error) = forward_updates(&client, &goods, &sender, &mut progress) => error,
+                    Err(error) = forward_updates(&client, &goods, &sender, &mut progress, &mut book) => error,
                     () = sender.closed() => return,
                 };
                 if progress.attempt_count == 0 {
                     let _ = sender.send(Ok(BookUpdate::Invalidated)).await;
+                    book = returned_replicas.recv().await.unwrap_or_default();
                 }
                 let Some(error) = progress.select_reported_error(error) else { continue };
                 let _ = sender.send(Err(error.clone())).await;
@@ -80,31 +92,34 @@ impl Client {
     }
 }
 
-fn insert_offers(book: &mut BookReplica, chunk: &v1::SnapshotChunk) -> Result<()> {
-    for offer in decode_offers(&chunk.columns)? {
-        book.insert_offer(&offer);
-    }
-    Ok(())
+pub(crate) fn insert_offers(book: &mut BookReplica, chunk: &v1::SnapshotChunk) -> Result<()> {
+    Ok(Decoder::default().visit_offers(&chunk.columns, |offer| _ = book.insert_offer(&offer))?)
 }
 
-/// Returns a replica with the revision of the oldest part, and the revision of the newest.
+/// Refreshes `book` and gives it the revision of the oldest part. Returns the revision of the newest.
 async fn download_book(
     client: &Client,
     request: v1::StreamSnapshotRequest,
-) -> Result<(BookReplica, Revision)> {
-    let (mut parts, mut book) = (client.download_parts_across_revisions(request), BookReplica::default());
+    book: &mut BookReplica,
+) -> Result<Revision> {
+    let mut parts = client.download_parts_across_revisions(request);
     let (mut min_revision, mut max_revision) = (u64::MAX, 0);
+    let (mut offer_count, mut slot_count) = (0, 0);
+    book.begin_refresh();
     while let Some(chunks) = parts.try_next().await? {
+        offer_count += chunks.iter().map(|chunk| chunk.offer_count as usize).sum::<usize>();
+        slot_count += chunks.last().map_or(0, |chunk| chunk.completed_slot_count as usize);
+        book.reserve_offers(offer_count * (SLOT_COUNT / slot_count.max(1)).min(MAX_RESERVE_FACTOR));
         for chunk in chunks {
-            insert_offers(&mut book, &chunk)?;
+            insert_offers(book, &chunk)?;
             (min_revision, max_revision) =
                 (min_revision.min(chunk.revision), max_revision.max(chunk.revision));
             // The feed must not wait for a whole part.
             tokio::task::yield_now().await;
         }
     }
-    book.advance_revision(Revision(min_revision));
-    Ok((book, Revision(max_revision)))
+    book.finish_refresh(Revision(min_revision));
+    Ok(Revision(max_revision))
 }
 
 #[derive(Default)]
@@ -131,6 +146,7 @@ async fn forward_updates(
     goods: &[u32],
     sender: &mpsc::Sender<Result<BookUpdate>>,
     progress: &mut DownloadProgress,
+    book: &mut BookReplica,
 ) -> Result<()> {
     let mut feed = client.follow_feed(None).with_goods(goods.to_vec());
     progress.attempt_count += 1;
@@ -142,13 +158,13 @@ async fn forward_updates(
         let _ = sender.send(Err(Error::new(Reason::Unavailable, message))).await;
         std::future::pending().await
     };
-    let (book, buffered_frames) = tokio::select! {
-        result = bootstrap_replica(client, goods, &mut feed) => result?,
+    let buffered_frames = tokio::select! {
+        result = bootstrap_replica(client, goods, &mut feed, book) => result?,
         never = report_outdated_replica, if progress.has_snapshot => never,
     };
     *progress = DownloadProgress { has_snapshot: true, attempt_count: 0 };
     let position = watch::Sender::new(SentPosition { revision: book.revision(), complete_at: None });
-    let _ = sender.send(Ok(BookUpdate::Snapshot(Box::new(book)))).await;
+    let _ = sender.send(Ok(BookUpdate::Snapshot(Box::new(std::mem::take(book))))).await;
     tokio::select! {
         result = forward_frames(feed, buffered_frames, sender, &position) => result,
         error = confirm_revisions(client, sender, &position) => Err(error),
@@ -233,12 +249,13 @@ async fn bootstrap_replica(
     client: &Client,
     goods: &[u32],
     feed: &mut Feed,
-) -> Result<(BookReplica, std::vec::IntoIter<v1::FeedFrame>)> {
+    book: &mut BookReplica,
+) -> Result<std::vec::IntoIter<v1::FeedFrame>> {
     let minimum_revision = Some(feed.next_frame().await?.last_revision);
     let request = v1::StreamSnapshotRequest { minimum_revision, goods: goods.to_vec(), ..Default::default() };
-    let mut download = Box::pin(download_book(client, request));
+    let mut download = Box::pin(download_book(client, request, book));
     let (mut frames, mut byte_count) = (Vec::new(), 0);
-    let (mut book, max_revision) = loop {
+    let max_revision = loop {
         tokio::select! {
             result = &mut download => break result?,
             frame = feed.next_frame(), if byte_count < MAX_BUFFERED_FEED_BYTES => {
@@ -248,6 +265,7 @@ async fn bootstrap_replica(
             }
         }
     };
+    drop(download);
     let mut frames = frames.into_iter();
     while book.revision() < max_revision {
         let frame = match frames.next() {
@@ -256,7 +274,7 @@ async fn bootstrap_replica(
         };
         book.apply_frame(&decode_changes(&frame.columns)?, Revision(frame.last_revision));
     }
-    Ok((book, frames))
+    Ok(frames)
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod live_book;
 mod member_events;
 mod pool;
 mod reads;
+pub mod recording;
 pub mod replica;
 mod request_id;
 mod snapshot;

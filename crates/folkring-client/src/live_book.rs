@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use folkring_api::v1::Reason;
 use folkring_book::Revision;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::replica::{BookReplica, GoodsFilter, ReplicaOffer};
@@ -16,7 +16,7 @@ use crate::{BookFreshness, BookUpdate, Client, Error, Result};
 /// Queries fail while [`Self::lag`] exceeds the request timeout, and while the book is downloaded again.
 pub struct LiveBook {
     replica: Arc<RwLock<BookReplica>>,
-    /// Changes after the replica does.
+    /// Changes after the replica does, but before the replica is removed for a download. So check it under the lock.
     status: watch::Receiver<(Revision, BookFreshness)>,
     _task: JoinSet<()>,
 }
@@ -32,12 +32,19 @@ impl LiveBook {
         let replica = Arc::new(RwLock::new(BookReplica::default()));
         let mut freshness = BookFreshness::new(client);
         let (status_sender, status) = watch::channel((Revision(0), freshness.clone()));
-        let (mut updates, shared_replica) = (client.follow_book_for_goods(goods), replica.clone());
+        let (replica_sender, returned_replicas) = mpsc::channel(1);
+        let (mut updates, shared_replica) =
+            (client.follow_book_with_reuse(goods, returned_replicas), replica.clone());
         let mut task = JoinSet::new();
         task.spawn(async move {
             while let Some(update) = updates.recv().await {
+                let is_invalidated = matches!(update, Ok(BookUpdate::Invalidated));
                 freshness.handle_update(&update);
                 status_sender.send_replace((apply_update(&shared_replica, update), freshness.clone()));
+                if is_invalidated {
+                    let replica = std::mem::take(&mut *shared_replica.write().expect("no query panics"));
+                    let _ = replica_sender.send(replica).await;
+                }
             }
         });
         let book = Self { replica, status, _task: task };
@@ -52,13 +59,14 @@ impl LiveBook {
 
     /// Locks the replica at one revision; updates wait for the guard.
     pub fn read(&self) -> Result<RwLockReadGuard<'_, BookReplica>> {
-        self.status.borrow().1.check_replica()?;
-        Ok(self.replica.read().expect("the update task does not panic"))
+        let replica = self.replica.read().expect("the update task does not panic");
+        self.status.borrow().1.check_replica().map(|()| replica)
     }
 
-    fn write(&self) -> Result<RwLockWriteGuard<'_, BookReplica>> {
-        self.status.borrow().1.check_replica()?;
-        Ok(self.replica.write().expect("the update task does not panic"))
+    /// Like [`Self::read`], for the queries that need exclusive access.
+    pub fn write(&self) -> Result<RwLockWriteGuard<'_, BookReplica>> {
+        let replica = self.replica.write().expect("the update task does not panic");
+        self.status.borrow().1.check_replica().map(|()| replica)
     }
 
     /// Copies up to `max_count` offers from [`BookReplica::pop_changed_offer`].

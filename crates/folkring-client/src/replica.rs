@@ -3,21 +3,24 @@
 //! Offers are stored in one array, and the indexes hold 4-byte positions. The terms that most offers lack
 //! are boxed, so a single-want offer takes 80 bytes and no allocation.
 
+mod goods_index;
 mod ranking;
 
 use std::hash::BuildHasher;
+use std::sync::OnceLock;
 
 use folkring_book::{Good, MemberId, Offer, OfferChange, OfferId, OfferStatus, Revision, UnixMillis, Want};
 use hashbrown::HashTable;
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::FxBuildHasher;
 
+use self::goods_index::GoodsIndex;
 pub use self::ranking::GoodsFilter;
 use self::ranking::Rankings;
 
 /// An offer's position in a replica. It is stable while the offer is open, and reused afterwards.
 pub type OfferIndex = u32;
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, PartialEq)]
 struct ExtendedTerms {
     wants: Box<[Want]>,
     lot_size: u64,
@@ -37,6 +40,8 @@ pub struct ReplicaOffer {
     is_open: bool,
     /// Whether this entry's index is in `BookReplica::changed_indexes`.
     is_changed: bool,
+    /// Whether a refresh has begun, and has not inserted this offer again.
+    is_unconfirmed: bool,
     first_want: Want,
     extended: Option<Box<ExtendedTerms>>,
 }
@@ -59,9 +64,25 @@ impl ReplicaOffer {
             filled_quantity,
             is_open: true,
             is_changed: false,
+            is_unconfirmed: false,
             first_want,
             extended,
         })
+    }
+
+    /// After a restore, the same id and version can have other terms.
+    fn has_same_fields(&self, other: &Self) -> bool {
+        let list_numbers = |offer: &Self| {
+            (
+                offer.version,
+                offer.member_id,
+                offer.give_good,
+                offer.quantity,
+                offer.filled_quantity,
+                offer.first_want,
+            )
+        };
+        list_numbers(self) == list_numbers(other) && self.extended == other.extended
     }
 
     pub fn remaining_quantity(&self) -> u64 {
@@ -93,8 +114,8 @@ pub struct BookReplica {
     free_indexes: Vec<OfferIndex>,
     changed_indexes: Vec<OfferIndex>,
     by_id: HashTable<OfferIndex>,
-    by_give_good: FxHashMap<Good, FxHashSet<OfferIndex>>,
-    by_want_good: FxHashMap<Good, FxHashSet<OfferIndex>>,
+    /// Built by the first query for a good.
+    by_good: OnceLock<GoodsIndex>,
     rankings: Rankings,
 }
 
@@ -140,30 +161,6 @@ impl BookReplica {
         (0..).zip(&self.offers).filter(|(_, offer)| offer.is_open)
     }
 
-    pub fn list_offers_giving(&self, good: Good) -> impl Iterator<Item = &ReplicaOffer> {
-        self.by_give_good.get(&good).into_iter().flatten().map(|&index| &self.offers[index as usize])
-    }
-
-    pub fn list_offers_wanting(&self, good: Good) -> impl Iterator<Item = &ReplicaOffer> {
-        self.by_want_good.get(&good).into_iter().flatten().map(|&index| &self.offers[index as usize])
-    }
-
-    /// Takes time proportional to the smaller of the two goods' offer counts.
-    pub fn list_offers_exchanging(
-        &self,
-        give_good: Good,
-        want_good: Good,
-    ) -> impl Iterator<Item = &ReplicaOffer> {
-        let sets = self.by_give_good.get(&give_good).zip(self.by_want_good.get(&want_good));
-        sets.into_iter()
-            .flat_map(|(giving, wanting)| giving.intersection(wanting))
-            .map(|&index| &self.offers[index as usize])
-    }
-
-    pub fn list_given_goods(&self) -> impl Iterator<Item = Good> {
-        self.by_give_good.keys().copied()
-    }
-
     /// Returns an open offer that was inserted or changed since this method last returned it.
     pub fn pop_changed_offer(&mut self) -> Option<&ReplicaOffer> {
         loop {
@@ -183,9 +180,17 @@ impl BookReplica {
 
     /// Adds or replaces an offer, or removes it if it is closed. Returns its index if it is open.
     pub fn insert_offer(&mut self, offer: &Offer) -> Option<OfferIndex> {
-        // The free list is a stack, so a replaced offer gets its own index back.
-        self.remove_offer(offer.offer_id);
-        let entry = ReplicaOffer::new(offer)?;
+        let entry = ReplicaOffer::new(offer);
+        if let Some(index) = self.find_index(offer.offer_id) {
+            let known = &mut self.offers[index as usize];
+            if entry.as_ref().is_some_and(|entry| entry.has_same_fields(known)) {
+                known.is_unconfirmed = false;
+                return Some(index);
+            }
+            // The free list is a stack, so a replaced offer gets its own index back.
+            self.remove_offer(offer.offer_id);
+        }
+        let entry = entry?;
         let index = self.free_indexes.pop().unwrap_or(self.index_limit());
         match self.offers.get_mut(index as usize) {
             Some(free_entry) => *free_entry = ReplicaOffer { is_changed: free_entry.is_changed, ..entry },
@@ -195,11 +200,32 @@ impl BookReplica {
         self.rankings.insert_offer(index, &self.offers[index as usize]);
         let hash_index = |index: &OfferIndex| FxBuildHasher.hash_one(self.offers[*index as usize].offer_id);
         self.by_id.insert_unique(hash_index(&index), index, hash_index);
-        self.by_give_good.entry(offer.give_good).or_default().insert(index);
-        for want in &offer.wants {
-            self.by_want_good.entry(want.good).or_default().insert(index);
+        if let Some(by_good) = self.by_good.get_mut() {
+            by_good.insert_offer(index, &self.offers[index as usize]);
         }
         Some(index)
+    }
+
+    /// Avoids rehashing while the replica grows to `offer_count`.
+    pub(crate) fn reserve_offers(&mut self, offer_count: usize) {
+        let hash_index = |index: &OfferIndex| FxBuildHasher.hash_one(self.offers[*index as usize].offer_id);
+        self.by_id.reserve(offer_count.saturating_sub(self.by_id.len()), hash_index);
+    }
+
+    /// Prepares for another snapshot, whose offers replace the present ones without a second copy of the book.
+    pub(crate) fn begin_refresh(&mut self) {
+        self.revision = Revision(0);
+        self.offers.iter_mut().for_each(|offer| offer.is_unconfirmed = offer.is_open);
+    }
+
+    /// Removes the offers that were not inserted again since [`Self::begin_refresh`].
+    pub(crate) fn finish_refresh(&mut self, revision: Revision) {
+        for index in 0..self.offers.len() {
+            if std::mem::take(&mut self.offers[index].is_unconfirmed) {
+                self.remove_offer(self.offers[index].offer_id);
+            }
+        }
+        self.revision = revision;
     }
 
     fn remove_offer(&mut self, offer_id: OfferId) {
@@ -208,11 +234,10 @@ impl BookReplica {
         let (index, _) = entry.remove();
         let offer = &mut self.offers[index as usize];
         self.rankings.remove_offer(index, offer);
-        remove_from_index(&mut self.by_give_good, offer.give_good, index);
-        for want in offer.wants() {
-            remove_from_index(&mut self.by_want_good, want.good, index);
+        if let Some(by_good) = self.by_good.get_mut() {
+            by_good.remove_offer(index, offer);
         }
-        (offer.is_open, offer.extended) = (false, None);
+        (offer.is_open, offer.is_unconfirmed, offer.extended) = (false, false, None);
         self.free_indexes.push(index);
     }
 
@@ -246,12 +271,6 @@ impl BookReplica {
             self.apply_change(change);
         }
         self.advance_revision(last_revision);
-    }
-}
-
-fn remove_from_index(by_good: &mut FxHashMap<Good, FxHashSet<OfferIndex>>, good: Good, index: OfferIndex) {
-    if by_good.get_mut(&good).is_some_and(|indexes| indexes.remove(&index) && indexes.is_empty()) {
-        by_good.remove(&good);
     }
 }
 
@@ -295,6 +314,25 @@ mod tests {
             (count_wanting(&book), book.list_offers_giving(Good(0)).count(), book.len()),
             ([1, 0, 0], 1, 1)
         );
+    }
+
+    #[test]
+    fn refresh_reports_only_the_offers_that_differ() {
+        let mut book = BookReplica::default();
+        book.apply_frame(
+            &[1, 2, 3, 4].map(|offer_id| build_change(offer_id, offer_id, &[5, 6])),
+            Revision(9),
+        );
+        while book.pop_changed_offer().is_some() {}
+        assert_eq!(book.list_offers_wanting(Good(6)).count(), 4);
+        book.begin_refresh();
+        for (offer_id, version, good) in [(1, 1, 6), (2, 5, 6), (3, 3, 7), (5, 6, 6)] {
+            book.apply_change(&build_change(offer_id, version, &[5, good]));
+        }
+        book.finish_refresh(Revision(6));
+        let changed_ids = Vec::from_iter(std::iter::from_fn(|| Some(book.pop_changed_offer()?.offer_id.0)));
+        assert_eq!((changed_ids, book.revision()), (vec![5, 3, 2], Revision(6)));
+        assert_eq!((book.len(), book.list_offers_wanting(Good(6)).count(), book.index_limit()), (4, 3, 5));
     }
 
     #[test]

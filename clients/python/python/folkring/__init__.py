@@ -1,7 +1,8 @@
 """Client, book replica and solver tools for the Folkring clearing house."""
 
+from ._arrays import ArrayOffer, BookArrays
 from ._async_client import AsyncClient
-from ._book import AsyncBook, Book
+from ._book import AsyncBook, Book, RecordedBook
 from ._client import Client
 from ._errors import FolkringError, RefusedError, RejectedError, UnknownOutcomeError
 from ._finder import AsyncLoopFinder, LoopFinder
@@ -41,10 +42,12 @@ from ._operations import (
 )
 
 __all__ = [
+    "ArrayOffer",
     "AsyncBook",
     "AsyncClient",
     "AsyncLoopFinder",
     "Book",
+    "BookArrays",
     "BookOffer",
     "Cancel",
     "CancelAll",
@@ -73,6 +76,7 @@ __all__ = [
     "Put",
     "PutResult",
     "Receipt",
+    "RecordedBook",
     "RefusedError",
     "RejectedError",
     "TraderStatistics",

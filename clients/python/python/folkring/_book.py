@@ -1,9 +1,15 @@
-"""A replica of the open offers that native threads keep current."""
+"""A replica of the open offers that native threads keep current, or that replays a recording."""
 
 import math
+import os
+from collections.abc import Iterator
+from datetime import UTC, datetime
 
+from ._arrays import BookArrays, copy_to_arrays
 from ._awaiting import await_call
 from ._native import BookOffer, Replica
+
+_UNLIMITED = 2**64 - 1
 
 
 class _BookQueries:
@@ -54,11 +60,50 @@ class _BookQueries:
         """
         return self._replica.take_changed_offers(max_count)
 
+    def to_arrays(self) -> BookArrays:
+        """Copy the open offers into numpy columns, which worker processes can share."""
+        return copy_to_arrays(self._replica)
+
 
 class Book(_BookQueries):
+    @staticmethod
+    def from_recording(path: str | os.PathLike[str]) -> "RecordedBook":
+        """Open a file of `folkring watch --record`, at its snapshot. It needs no cluster."""
+        return RecordedBook(Replica.open_recording(path))
+
     def wait_for_revision(self, revision: int, timeout_s: float = math.inf) -> bool:
         """Wait until the replica has reached `revision`. Return False on timeout."""
         return self._replica.wait_for_revision(revision, timeout_s).run_blocking()
+
+
+class RecordedBook(Book):
+    """A book that changes only during `wait_for_revision` and `replay`."""
+
+    @property
+    def lag_ms(self) -> float:
+        return 0.0
+
+    @property
+    def committed_at(self) -> datetime | None:
+        """The time of the last replayed change, or before that of the first. None without any change."""
+        time_ms, _ = self._replica.get_recorded_times_ms()
+        return datetime.fromtimestamp(time_ms / 1000, UTC) if time_ms else None
+
+    def wait_for_revision(self, revision: int, timeout_s: float = math.inf) -> bool:
+        """Replay up to exactly `revision`, without a timeout. Return False if the recording ends first."""
+        self._replica.replay_changes(revision, _UNLIMITED)
+        return self.revision >= revision
+
+    def replay(self, step_ms: int = 100) -> Iterator[int]:
+        """Replay the rest in steps of `step_ms` of recorded time, and yield the revision after each.
+
+        A step begins with a change, so idle periods are skipped.
+        """
+        if step_ms < 1:
+            raise ValueError(f"step_ms {step_ms} is below 1")
+        while (time_ms := self._replica.get_recorded_times_ms()[1]) is not None:
+            self._replica.replay_changes(_UNLIMITED, min(time_ms + step_ms - 1, _UNLIMITED))
+            yield self.revision
 
 
 class AsyncBook(_BookQueries):

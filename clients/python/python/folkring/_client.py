@@ -162,7 +162,9 @@ class Client:
         while True:
             yield from wait_for_events(feed).run_blocking()
 
-    def follow_member_events(self, member_id: int, after_revision: int | None = None) -> Iterator[ChangeEvent]:
+    def follow_member_events(
+        self, member_id: int, after_revision: int | None = None
+    ) -> Iterator[ChangeEvent]:
         """Like `follow_changes`, for one member's offers. The member's own token may read them."""
         feed = self._calls.connection.open_member_feed(member_id, after_revision)
         while True:

@@ -7,6 +7,7 @@ from typing import ClassVar
 
 from msgspec import Struct, field
 
+from ._arrays import ArrayOffer
 from ._models import Offer, Want
 from ._native import BookOffer, compute_fills, generate_request_id
 
@@ -121,7 +122,7 @@ class Proposal(Struct, frozen=True):
 Operation = Post | Put | Edit | OwnerFill | Cancel | CancelAll | Proposal
 
 
-def build_legs(cycle: Sequence[BookOffer | Offer]) -> list[Leg] | None:
+def build_legs(cycle: Sequence[BookOffer | ArrayOffer | Offer]) -> list[Leg] | None:
     """Return the largest valid legs that share the surplus equally, or None if the cycle cannot clear.
 
     Each offer gives to the next. Raises ValueError unless 3 to 8 offers connect by their goods.

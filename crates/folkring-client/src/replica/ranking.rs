@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use folkring_book::{Good, Want};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{BookReplica, OfferIndex, ReplicaOffer};
+use super::{BookReplica, GoodsIndex, OfferIndex, ReplicaOffer};
 
 /// The goods that a query selects.
 #[derive(Clone, Copy, Debug)]
@@ -89,11 +89,12 @@ impl BookReplica {
     /// Iterates over the matching offers, beginning with the one that gives the most for each unit that it receives.
     /// An offer has the rate of its best matching alternative. Only the first query for a good visits all its offers.
     pub fn list_best_offers(&mut self, filter: GoodsFilter) -> impl Iterator<Item = &ReplicaOffer> {
+        let by_good = self.by_good.get_or_init(|| GoodsIndex::build(&self.offers));
         let (key, group, indexes) = match filter {
-            GoodsFilter::Giving(good) => (RankingKey::Giving(good), Good(0), self.by_give_good.get(&good)),
-            GoodsFilter::Wanting(good) => (RankingKey::Wanting(good), Good(0), self.by_want_good.get(&good)),
+            GoodsFilter::Giving(good) => (RankingKey::Giving(good), Good(0), by_good.giving.get(&good)),
+            GoodsFilter::Wanting(good) => (RankingKey::Wanting(good), Good(0), by_good.wanting.get(&good)),
             GoodsFilter::Exchanging { give_good, want_good } => {
-                (RankingKey::WantingByGiveGood(want_good), give_good, self.by_want_good.get(&want_good))
+                (RankingKey::WantingByGiveGood(want_good), give_good, by_good.wanting.get(&want_good))
             }
         };
         let offers = &self.offers;

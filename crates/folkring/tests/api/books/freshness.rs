@@ -47,6 +47,7 @@ async fn book_and_finder_do_not_answer_during_the_download_after_an_expiry() {
     let client = connect_client(&api, LONG_TIMEOUT_US).await;
     let (finder, offers) = open_finder_with_loop(&client, &api).await;
     let book = LiveBook::open(&client).await.unwrap();
+    assert_eq!(book.take_changed_offers(usize::MAX).unwrap().len(), offers.len());
     expire_feed_positions(&cluster);
     let cancelled = api.change_offer(&offers[0], "cancel", json!({})).expect_success();
     // The download cannot finish while the shards are paused.
@@ -62,6 +63,8 @@ async fn book_and_finder_do_not_answer_during_the_download_after_an_expiry() {
     assert!(
         book.read().unwrap().get_offer(folkring_book::OfferId(parse_u64(&offers[0]["offer_id"]))).is_none()
     );
+    let changed_offers = book.take_changed_offers(usize::MAX).unwrap();
+    assert!(changed_offers.iter().all(|offer| offer.version.0 > parse_u64(&offers[2]["version"])));
 }
 
 #[tokio::test]
