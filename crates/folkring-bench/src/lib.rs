@@ -9,6 +9,7 @@ pub mod demo;
 mod generator;
 mod history_file;
 mod latencies;
+pub mod market;
 mod measurements;
 mod observations;
 mod options;

@@ -32,7 +32,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
     println!("built the graph in {:.2?}", started_at.elapsed());
     while let RoundResult::Loops(loops) = run_round(&mut solver) {
         loop_count += loops.len();
-        loops.iter().for_each(|legs| solver.clear_loop(legs));
+        loops.iter().for_each(|legs| _ = solver.clear_loop(legs));
     }
     let (elapsed, truncated_count) = (started_at.elapsed(), solver.truncated_search_count());
     println!("idle after {elapsed:.2?}: {loop_count} loops, {truncated_count} truncated searches");

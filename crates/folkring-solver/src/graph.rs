@@ -99,6 +99,10 @@ impl Graph {
         })
     }
 
+    pub fn vertex_count(&self) -> VertexIndex {
+        self.vertices.len() as VertexIndex
+    }
+
     pub fn get_vertex(&self, index: VertexIndex) -> &Vertex {
         &self.vertices[index as usize]
     }

@@ -13,6 +13,7 @@ mod quantities;
 mod reservations;
 mod round;
 mod runner;
+mod scan;
 mod search;
 mod solver;
 mod sweep;

@@ -77,7 +77,10 @@ impl LiveSolver {
             BookUpdate::Frame { changes, last_revision, .. } => {
                 self.solver.apply_frame(&changes, last_revision)
             }
-            BookUpdate::Invalidated => self.has_book = false,
+            BookUpdate::Invalidated => {
+                self.solver.discard_book();
+                self.has_book = false;
+            }
         }
     }
 
@@ -173,6 +176,8 @@ mod tests {
         let mut live = LiveSolver::new(Revision(0));
         live.apply_update(build_snapshot(&[1, 2, 3]));
         assert_eq!(count_loops(&mut live), 1);
+        live.apply_update(BookUpdate::Invalidated);
+        assert!(live.solver.book().is_empty());
         live.apply_update(build_snapshot(&[4, 5, 6, 3, 2, 1]));
         assert_eq!(count_loops(&mut live), 0);
         live.record_outcome([1, 2, 3].map(OfferId).into(), LoopOutcome::Cleared(Revision(0)));

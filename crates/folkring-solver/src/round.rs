@@ -6,14 +6,16 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use folkring_book::Leg;
 use folkring_client::replica::{BookReplica, OfferIndex};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rayon::prelude::*;
 
 use crate::graph::Graph;
 use crate::reservations::Reservations;
+use crate::scan::Scan;
 use crate::search::{Search, SearchLimits, SearchResult};
 use crate::sweep::Sweep;
 
@@ -22,9 +24,41 @@ const RECENT_LIMITS: SearchLimits = SearchLimits { beam_width: 32, max_step_coun
 const SWEEP_SEEDS_PER_LOCK: usize = 32;
 
 pub(crate) struct Seeds {
-    /// Posts and edits, newest last. They precede the sweep.
+    /// Posts and edits, newest last.
     pub recent: VecDeque<OfferIndex>,
+    pub scan: Scan,
     pub sweep: Sweep,
+    /// For each [`SeedSource`], its search time divided by its share, beyond that of the source that is furthest behind.
+    weighted_times: [Duration; 3],
+}
+
+#[derive(Clone, Copy)]
+enum SeedSource {
+    Recent,
+    Scan,
+    Sweep,
+}
+
+/// How the sources divide the time while all have seeds. Recent seeds win the races, but must not starve the others.
+const TIME_SHARES: [u32; 3] = [24, 8, 1];
+
+impl Seeds {
+    pub fn new(sweep: Sweep) -> Self {
+        Self { recent: VecDeque::new(), scan: Scan::default(), sweep, weighted_times: Default::default() }
+    }
+
+    /// Weighted fair queueing. A source without seeds saves up no time.
+    fn select_source(&mut self) -> SeedSource {
+        let sources =
+            [(SeedSource::Recent, !self.recent.is_empty()), (SeedSource::Scan, self.scan.is_active())];
+        let sources = sources.into_iter().filter_map(|(source, has_seeds)| has_seeds.then_some(source));
+        let source =
+            sources.chain([SeedSource::Sweep]).min_by_key(|&source| self.weighted_times[source as usize]);
+        let source = source.expect("the sweep is always a source");
+        let min_time = self.weighted_times[source as usize];
+        self.weighted_times = self.weighted_times.map(|time| time.saturating_sub(min_time));
+        source
+    }
 }
 
 pub(crate) struct Round<'a, F> {
@@ -58,19 +92,39 @@ impl<'a, F: Fn(usize) -> bool + Sync> Round<'a, F> {
 
     fn run_thread(&self) -> Vec<Vec<Leg>> {
         let mut loops = Vec::new();
-        while !self.is_stopped() {
-            let recent_seed = self.seeds.lock().recent.pop_back();
-            if let Some(seed_index) = recent_seed {
-                self.search_recent_seed(seed_index, &mut loops);
-            } else if !self.search_sweep_seeds(&mut loops) {
-                break;
+        let mut seeds = self.seeds.lock();
+        let mut has_sweep_seeds = true;
+        while !self.is_stopped() && (has_sweep_seeds || !seeds.recent.is_empty()) {
+            let source = if has_sweep_seeds { seeds.select_source() } else { SeedSource::Recent };
+            let started_at = Instant::now();
+            match source {
+                SeedSource::Recent => {
+                    let seed_index = seeds.recent.pop_back().expect("the selected source has a seed");
+                    MutexGuard::unlocked(&mut seeds, || {
+                        self.search_seed(seed_index, RECENT_LIMITS, &mut loops)
+                    });
+                }
+                SeedSource::Scan => {
+                    let task = seeds.scan.take_task(self.graph);
+                    MutexGuard::unlocked(&mut seeds, || {
+                        let limits = task.limits();
+                        for seed_index in task.list_seeds(self.graph) {
+                            self.search_seed(seed_index, limits, &mut loops);
+                        }
+                    });
+                }
+                SeedSource::Sweep => {
+                    has_sweep_seeds =
+                        MutexGuard::unlocked(&mut seeds, || self.search_sweep_seeds(&mut loops));
+                }
             }
+            seeds.weighted_times[source as usize] += started_at.elapsed() / TIME_SHARES[source as usize];
         }
         loops
     }
 
-    fn search_recent_seed(&self, seed_index: OfferIndex, loops: &mut Vec<Vec<Leg>>) {
-        match Search::new(self.book, self.graph, self.reservations, RECENT_LIMITS).find_loop(seed_index) {
+    fn search_seed(&self, seed_index: OfferIndex, limits: SearchLimits, loops: &mut Vec<Vec<Leg>>) {
+        match Search::new(self.book, self.graph, self.reservations, limits).find_loop(seed_index) {
             SearchResult::Found(legs) if self.reserve_offers(&legs) => loops.push(legs),
             // Another thread reserved one of the offers during this search.
             SearchResult::Found(_) => self.seeds.lock().recent.push_back(seed_index),

@@ -1,19 +1,18 @@
 //! Keeps the graph in step with the replica and chooses the seeds. Does no I/O.
 //!
-//! Posts and edits create loops, so they are searched first, newest first, with a narrow beam. The remaining
-//! time goes to sweeps over all offers, which widen until an exhaustive one finds nothing.
-
-use std::collections::VecDeque;
+//! Posts and edits create loops, so they are searched first, newest first, with a narrow beam. A [scan](crate::scan) finds
+//! what that misses. The remaining time goes to sweeps over all offers, which widen until an exhaustive one finds nothing.
 
 use folkring_book::{Leg, OfferChange, OfferId, OfferStatus, Revision};
 use folkring_client::replica::{BookReplica, OfferIndex};
+use rustc_hash::FxHashSet;
 
 use crate::graph::Graph;
 use crate::reservations::Reservations;
 use crate::round::{Round, Seeds};
 use crate::sweep::Sweep;
 
-/// Older posts and edits are left to the sweep.
+/// Older posts and edits are left to the scan and the sweep.
 const MAX_RECENT_COUNT: usize = 1 << 14;
 const MIN_INSERTIONS_PER_REBUILD: usize = 256;
 
@@ -33,6 +32,8 @@ pub struct Solver {
     /// Values are estimated again after as many insertions as the book had offers: constant amortized cost.
     insertions_until_rebuild: usize,
     reservations: Reservations,
+    /// The reserved offers of a discarded book.
+    discarded_reservations: FxHashSet<OfferId>,
     seeds: Seeds,
 }
 
@@ -45,25 +46,33 @@ impl Solver {
         Self {
             graph: Graph::build(&book),
             insertions_until_rebuild: book.len().max(MIN_INSERTIONS_PER_REBUILD),
-            seeds: Seeds {
-                recent: VecDeque::new(),
-                sweep: Sweep::new(book.index_limit(), start_position, Self::ALL_REVISIONS),
-            },
+            seeds: Seeds::new(Sweep::new(book.index_limit(), start_position, Self::ALL_REVISIONS)),
             book,
             reservations: Reservations::default(),
+            discarded_reservations: FxHashSet::default(),
         }
     }
 
     /// Starts again with a newer snapshot. The offers that are still open keep their reservations.
     pub fn replace_book(&mut self, book: BookReplica, start_position: u32) {
+        self.discard_book();
         let mut reservations = Reservations::default();
         reservations.extend_to(book.index_limit());
-        (self.book.iter())
-            .filter(|&(index, _)| self.reservations.contains(index))
-            .filter_map(|(_, offer)| book.find_index(offer.offer_id))
-            .for_each(|index| reservations.insert(index));
+        let indexes = self.discarded_reservations.iter().filter_map(|&offer_id| book.find_index(offer_id));
+        indexes.for_each(|index| reservations.insert(index));
         let required_revision = self.required_revision();
         *self = Self { reservations, ..Self::new(book, start_position) };
+        self.set_required_revision(required_revision);
+    }
+
+    /// Frees the book and the graph for the download that precedes [`Self::replace_book`].
+    pub fn discard_book(&mut self) {
+        let mut discarded_reservations = std::mem::take(&mut self.discarded_reservations);
+        let reserved = self.book.iter().filter(|&(index, _)| self.reservations.contains(index));
+        discarded_reservations.extend(reserved.map(|(_, offer)| offer.offer_id));
+        let (required_revision, mut book) = (self.required_revision(), BookReplica::default());
+        book.advance_revision(self.book.revision());
+        *self = Self { discarded_reservations, ..Self::new(book, 0) };
         self.set_required_revision(required_revision);
     }
 
@@ -145,6 +154,7 @@ impl Solver {
             self.insertions_until_rebuild = self.insertions_until_rebuild.saturating_sub(1);
             if self.seeds.sweep.add_seed(index, offer.version) {
                 self.enqueue_seed(index);
+                self.seeds.scan.record_change();
             }
         } else if let Some(index) = old_index {
             // The offer has closed, and a later post will reuse its index.
@@ -164,15 +174,18 @@ impl Solver {
         if let Some(index) = self.book.find_index(offer_id) {
             self.reservations.remove(index);
         }
+        self.discarded_reservations.remove(&offer_id);
         self.seeds.sweep.repeat_pass();
     }
 
-    /// Applies the fills of a valid loop as the next revision, for a solver without a cluster.
-    pub fn clear_loop(&mut self, legs: &[Leg]) {
+    /// Applies the fills of a valid loop as the next revision, for a solver without a cluster, and returns them.
+    pub fn clear_loop(&mut self, legs: &[Leg]) -> Vec<OfferChange> {
         let version = self.book.revision().next();
-        self.apply_frame(&list_fills(&self.book, legs, version), version);
+        let fills = list_fills(&self.book, legs, version);
+        self.apply_frame(&fills, version);
         legs.iter().for_each(|leg| self.release_offer(leg.offer_id));
         legs.last().inspect(|seed| self.prioritize_offer(seed.offer_id));
+        fills
     }
 
     /// Searches from this offer soon, as from a new one.

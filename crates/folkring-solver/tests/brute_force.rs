@@ -337,3 +337,39 @@ fn edits_that_change_the_estimated_values_hide_no_loop_from_the_exhaustive_pass(
         assert_eq!(reserve_until_idle(&mut solver), [0, 1, 2], "old_good {old_good}, new_good {new_good}");
     }
 }
+
+#[test]
+fn scan_finds_a_loop_whose_generous_leg_is_far_from_the_last_post_before_the_sweep_does() {
+    let build_offer = |offer_id: u64, give_good, good, limit_give| Offer {
+        offer_id: OfferId(offer_id),
+        member_id: MemberId(offer_id),
+        give_good: Good(give_good),
+        quantity: 1_000_000,
+        wants: [Want { good: Good(good), limit_give, limit_receive: 100 }].into(),
+        ..Offer::default()
+    };
+    // Each of the goods 0 to 7 has the value of a good that cannot be part of the loop, within a spread of 50%.
+    let mut book = BookReplica::default();
+    for offer_id in 0..100_000 {
+        let goods = [100, offer_id as u32 / 2 % 8];
+        book.insert_offer(&build_offer(
+            offer_id,
+            goods[offer_id as usize % 2],
+            goods[1 - offer_id as usize % 2],
+            50,
+        ));
+    }
+    let mut solver = Solver::new(book, 0);
+    for (leg_index, limit_give) in [(0, 145), (1, 95), (2, 95), (3, 95), (5, 95), (6, 95), (7, 95), (4, 95)] {
+        let version = solver.book().revision().next();
+        let offer = build_offer(200_000 + u64::from(leg_index), (leg_index + 1) % 8, leg_index, limit_give);
+        solver.apply_frame(&[OfferChange::Whole(Offer { version, ..offer })], version);
+        // These searches cover less than a tenth of the sweep.
+        let call_count = std::sync::atomic::AtomicUsize::new(0);
+        let should_stop = |_| call_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) >= 1000;
+        let RoundResult::Loops(loops) = run_with_threads(1, || solver.search_loops(should_stop)) else {
+            panic!("idle")
+        };
+        assert_eq!(Vec::from_iter(loops.iter().map(Vec::len)), if leg_index == 4 { vec![8] } else { vec![] });
+    }
+}

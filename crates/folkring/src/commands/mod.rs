@@ -2,6 +2,7 @@
 
 mod backup;
 mod bench;
+mod bench_market;
 mod check;
 mod cluster;
 mod completions;
@@ -56,6 +57,8 @@ pub enum Command {
     // Benchmarks.
     /// Run a workload of traders and solver fleets, check every answer and report the result
     Bench(Box<bench::Arguments>),
+    /// Run real solvers on a realistic market, and report their recall, delay and wasted proposals
+    BenchMarket(bench_market::Arguments),
 
     // Verification.
     /// Check recorded histories against the promises
@@ -108,6 +111,7 @@ impl Command {
 
             // Benchmarks.
             Self::Bench(arguments) => bench::run(*arguments, globals),
+            Self::BenchMarket(arguments) => bench_market::run(arguments, globals),
 
             // Verification.
             Self::Check(arguments) => check::run(arguments, globals),

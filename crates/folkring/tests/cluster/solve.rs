@@ -1,4 +1,4 @@
-//! `solve --maximize` on a running cluster.
+//! `solve --maximize` and `bench-market` on a running cluster.
 
 use folkring_deployment::local::LocalCluster;
 use serde_json::json;
@@ -7,7 +7,7 @@ use crate::api::Api;
 use crate::support::{assert_command_fails, run_command, start_cluster};
 
 /// Posts an offer of member `good` that gives `quantity` of `good`. A want is a good and its `limit_give` per 1,000.
-pub fn post_offer(cluster: &LocalCluster, good: u32, quantity: u64, wants: &[(u32, u64)]) {
+fn post_offer(cluster: &LocalCluster, good: u32, quantity: u64, wants: &[(u32, u64)]) {
     let wants = wants
         .iter()
         .map(|(good, limit_give)| json!({ "good": good, "limit_give": limit_give, "limit_receive": 1000 }));
@@ -42,4 +42,20 @@ fn maximize_prefers_the_long_loop_and_reports_its_bound() {
     let [result, upper_bound] = ["result", "upper_bound"].map(|field| report[field].as_f64().unwrap());
     assert!((result / expected - 1.0).abs() < 1e-6 && result <= upper_bound, "{report}");
     assert_command_fails(cluster.directory(), "solve --dry-run", "--maximize");
+}
+
+#[test]
+fn market_benchmark_reports_what_its_solvers_clear() {
+    let cluster = start_cluster();
+    let options = "--offer-count 500 --good-count 100 --changes-per-s 200 --margin -0.03 --duration-s 1 --planted-per-s 12";
+    let report = run_command(cluster.directory(), &format!("bench-market {options}")).unwrap();
+    let get_count = |name: &str| ["rare_goods", "new_goods"].map(|kind| report[kind][name].as_u64().unwrap());
+    let [cleared, displaced, missed] = ["cleared_count", "displaced_count", "missed_count"].map(get_count);
+    assert_eq!(
+        [0, 1].map(|kind| cleared[kind] + displaced[kind] + missed[kind]),
+        get_count("planted_count"),
+        "{report}"
+    );
+    assert!(cleared[1] > 0 && report["loop_count"].as_u64() >= Some(cleared[1]), "{report}");
+    assert!(report["wasted_share"].is_f64() && !report["fleets"][0].is_null(), "{report}");
 }
