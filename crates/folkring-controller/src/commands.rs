@@ -45,7 +45,9 @@ pub fn execute_command(map: &mut ClusterMap, command: AdminCommand, now: UnixMil
         AdminCommand::SetLayout(change) => {
             change.apply_to(&mut next);
             check_plan(&next).map_err(|error| error.to_string())?;
-            next.extension.is_growth_pending |= next.layout().plan != map.layout().plan;
+            if next.layout().plan != map.layout().plan {
+                (next.extension.is_growth_pending, next.extension.surge_load) = (true, None);
+            }
         }
         // The leader removes the jump before it executes commands.
         AdminCommand::ConfirmTime => {}

@@ -24,7 +24,6 @@ use std::time::Duration;
 use folkring_role::Context;
 use folkring_topology::placement::Placement;
 use folkring_topology::{Condition, Fitness, align_zones, assign_jobs, assign_links};
-use folkring_wire::map::Load;
 use folkring_wire::report::DurableReport;
 use folkring_wire::sequencer::entry::AppliedState;
 use folkring_wire::status::FIRST_REVISION_GAUGE;
@@ -67,8 +66,9 @@ struct Assessment {
     slow_machines: BTreeSet<MachineId>,
     full_replicas: BTreeSet<NodeId>,
     low_space_machines: BTreeSet<MachineId>,
-    /// At the end of a `rebalance_interval`: the least load of the last few.
-    sustained_load: Option<Load>,
+    demand: demand::Demand,
+    /// Empty unless a replica is full.
+    disk_usage: slots::DiskUsage,
     /// Replicas that durably hold every slot that is moving to their shard.
     installed_replicas: BTreeSet<NodeId>,
     /// The [`FIRST_REVISION_GAUGE`] of each live node of a shard that has a joining node.
@@ -135,9 +135,7 @@ impl ControllerRun {
         let mut map = (*current).clone();
         migration::migrate_map(&mut map);
         align_zones(&mut map);
-        if let Some(load) = assessment.sustained_load {
-            demand::raise_plan(&mut map, load);
-        }
+        demand::follow_demand(&mut map, assessment.demand);
         replacement::finish_joins(&mut map, &assessment);
         replacement::remove_surplus_sequencers(&mut map, &assessment);
         let is_usable = |node_id: &NodeId| {
@@ -145,6 +143,8 @@ impl ControllerRun {
         };
         let mut placement = Placement::new(&mut map, is_usable, &assessment.dead_nodes);
         placement.machine_delays = assessment.machine_delays.clone();
+        placement.leader_machine =
+            assessment.leader.and_then(|leader| Some(current.nodes.get(&leader)?.machine_id));
         growth::add_storage_groups(&mut placement, &assessment);
         width::adjust_width(&mut placement, &assessment);
         growth::adjust_stateless_roles(&mut placement);
@@ -196,19 +196,6 @@ impl Controller {
             let min_hot_load =
                 settings.hot_shard_writes_per_s * self.load_duration.as_millis() as u64 / 1_000;
             run.loads = (!is_moving).then(|| (observations.slot_loads.to_vec(), min_hot_load));
-            let reports = run
-                .map
-                .nodes
-                .keys()
-                .filter_map(|&id| Some((id, observations.health.get_report(context, id)?.load)));
-            // The offers of a moving slot would count twice.
-            match is_moving {
-                true => self.demand_meter = Default::default(),
-                false => {
-                    run.assessment.sustained_load =
-                        self.demand_meter.finish_period(reports, self.load_duration)
-                }
-            }
             self.load_duration = Duration::ZERO;
             observations.slot_loads.fill(0);
         }
@@ -264,6 +251,11 @@ impl Controller {
         }
         assessment.slow_machines =
             self.machine_detectors.find_slow_machines(context, &state.map, &assessment.machine_delays);
+        let get_load = |node_id| Some(health.get_report(context, node_id)?.load);
+        assessment.demand = self.demand_meter.measure_demand(&context.settings, &state.map, get_load);
+        if !assessment.full_replicas.is_empty() {
+            assessment.disk_usage = slots::DiskUsage::new(context, &state.map, health);
+        }
         assessment.proven_nodes = self.find_proven_nodes(context, &state.map, &assessment);
         let had_silences = !self.silences.is_empty();
         assessment.dead_nodes = select_dead_nodes(context, &state.map, &mut self.silences);

@@ -87,7 +87,7 @@ impl Model {
         }
         core_counts.sort_unstable();
         Self {
-            plan: map.layout().plan,
+            plan: Plan { load: map.get_expected_load(), ..map.layout().plan },
             want_count: map.wide().plan.want_count.unwrap_or(1),
             width,
             machine_count: core_counts.len(),

@@ -28,6 +28,7 @@ pub struct Placement<'a> {
     /// The machines in service whose nodes are all usable, each with its roles other than gateway.
     pub hosts: BTreeMap<MachineId, Vec<Role>>,
     pub machine_delays: BTreeMap<MachineId, Duration>,
+    pub leader_machine: Option<MachineId>,
     /// By zone: the machines in service with a live node other than a gateway.
     occupied_machines: [BTreeSet<MachineId>; REPLICA_COUNT],
     is_new_cluster: bool,
@@ -54,7 +55,15 @@ impl<'a> Placement<'a> {
             }
         }
         let counts = RoleCounts::new(map);
-        Self { map, counts, hosts, machine_delays: BTreeMap::new(), occupied_machines, is_new_cluster }
+        Self {
+            map,
+            counts,
+            hosts,
+            machine_delays: BTreeMap::new(),
+            leader_machine: None,
+            occupied_machines,
+            is_new_cluster,
+        }
     }
 
     /// The planned number of nodes of each role that has no state.
@@ -104,6 +113,7 @@ impl<'a> Placement<'a> {
                 is_reserved_for_gateway: roles.is_empty()
                     && self.is_zone_complete(self.get_zone_index(host))
                     && !needs_spare,
+                has_leader: self.leader_machine == Some(host),
                 nodes_per_thousand_cores: (roles.len() * 1_000).div_ceil(core_count),
                 has_write_gateway: write_machines.contains(&host),
                 delay_ms: self.get_delay(host).as_millis(),
@@ -235,6 +245,8 @@ impl<'a> Placement<'a> {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct HostRank {
     is_reserved_for_gateway: bool,
+    /// Every write waits for that machine.
+    has_leader: bool,
     nodes_per_thousand_cores: usize,
     has_write_gateway: bool,
     delay_ms: u128,

@@ -79,7 +79,7 @@ fn count_current_parts(map: &ClusterMap) -> [usize; 2] {
 
 /// The operator's counts, and for the others those that the planned load needs.
 pub(crate) fn plan_width(map: &ClusterMap) -> Width {
-    let (plan, load, model) = (map.wide().plan, map.layout().plan.load, Model::new(map, Width::INLINE));
+    let (plan, load, model) = (map.wide().plan, map.get_expected_load(), Model::new(map, Width::INLINE));
     let [current_stripe_count, current_partition_count] = count_current_parts(map);
     let serial_cores = model.count_serial_cores() as f64;
     let scale =

@@ -36,6 +36,10 @@ pub struct Model {
     pub filling_machines: BTreeSet<MachineId>,
     /// The first replica reports all of it.
     pub load: Load,
+    /// What each second adds to `load.open_offer_count`.
+    pub posts_per_s: u64,
+    /// Above the reserve, on a machine that is not full.
+    pub free_bytes: Option<u64>,
     request_count: u64,
     pub delays_ms: BTreeMap<MachineId, u64>,
     pub uptimes_s: BTreeMap<NodeId, u64>,
@@ -75,6 +79,8 @@ impl Model {
             full_machines: BTreeSet::new(),
             filling_machines: BTreeSet::new(),
             load: Load::from_scale(0),
+            posts_per_s: 0,
+            free_bytes: None,
             request_count: 0,
             delays_ms: BTreeMap::new(),
             uptimes_s: BTreeMap::new(),
@@ -147,6 +153,7 @@ impl Model {
             self.context.now.0 += 1_000_000;
             self.map_age_s += 1;
             self.request_count += self.load.requests_per_s;
+            self.load.open_offer_count += self.posts_per_s;
             let reports = self.collect_reports();
             self.change_membership();
             let mut replicas = self.state.map.shards.iter().flat_map(|shard| shard.replicas);
@@ -181,6 +188,8 @@ impl Model {
             let counters =
                 delay_ms.map(|&delay_ms| (OWN_DELAY_GAUGE.into(), delay_ms * 1_000)).into_iter().collect();
             let mut status = NodeStatus { node_id, map_version: map.version, role, counters, machine: None };
+            status.machine =
+                Some(MachineReport { disk_free_bytes: self.free_bytes, ..MachineReport::default() });
             if self.filling_machines.contains(&spec.machine_id) {
                 status.machine =
                     Some(MachineReport { disk_full_in_s: Some(3_600), ..MachineReport::default() });

@@ -109,13 +109,74 @@ fn growth_keeps_the_counts_that_the_operator_chose() {
 }
 
 #[test]
-fn bulk_import_and_a_load_near_the_plan_change_nothing() {
+fn bulk_import_a_burst_and_a_load_near_the_plan_change_nothing() {
     let mut model = Model::new(100);
-    for (requests_per_s, duration_s) in [(90_000, 220), (400_000, 20), (90_000, 300)] {
-        model.load = Load { requests_per_s, ..Load::SCALE_ONE };
+    model.load = Load { open_offer_count: 0, ..Load::SCALE_ONE };
+    for (requests_per_s, posts_per_s, duration_s) in
+        [(90_000, 0, 220), (400_000, 310_000, 20), (90_000, 0, 60), (400_000, 0, 5), (90_000, 0, 300)]
+    {
+        (model.load.requests_per_s, model.posts_per_s) = (requests_per_s, posts_per_s);
         model.run_for(duration_s);
     }
     assert_eq!(model.state.map.version, 1);
+}
+
+#[test]
+fn surge_adds_proxies_within_20_s_but_no_storage_and_ends_three_minutes_later() {
+    for start_s in 0..5 {
+        let mut model = Model::new(100);
+        let initial_counts = count_write_path_jobs(&model);
+        model.load = Load::SCALE_ONE;
+        model.run_for(30 + start_s);
+        model.load.requests_per_s *= 4;
+        model.run_for(20);
+        assert_eq!(model.state.map.get_expected_load(), model.load);
+        model.run_for(40);
+        assert_eq!(count_write_path_jobs(&model)[..2], [initial_counts[0], 6]);
+        let version = model.state.map.version;
+        model.load = Load::SCALE_ONE;
+        model.run_for(170);
+        assert_eq!(model.state.map.version, version);
+        model.run_for(30);
+        assert_eq!(
+            (model.state.map.extension.surge_load, count_write_path_jobs(&model)),
+            (None, initial_counts)
+        );
+    }
+}
+
+#[test]
+fn added_machines_take_as_many_slots_of_full_disks_in_one_move_as_fit() {
+    // The first shard stores 1,200 MB.
+    for (free_megabytes, expected_count) in [(10_000, 4_096), (1_800, 3_072), (100, 2_048)] {
+        let mut model = Model::new(3);
+        (model.load.open_offer_count, model.free_bytes) = (1_000_000, Some(free_megabytes * 1_000_000));
+        model.full_machines.extend((0..3).map(MachineId));
+        model.run_command(build_add_command(3)).unwrap();
+        model.run_for(20);
+        assert_eq!(
+            model.state.map.slot_owners.iter().filter(|owner| owner.index() >= 2).count(),
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn rebuild_avoids_the_machine_of_the_leader() {
+    for leader_index in 0..5 {
+        let mut model = Model::from_plan(9, Plan { storage_group_count: Some(1), ..Plan::default() });
+        let before = model.state.map.clone();
+        model.context.node_id = before.list_nodes(Role::Sequencer).nth(leader_index).unwrap();
+        let leader_machine = model.get_machine(model.context.node_id);
+        let is_in_zone =
+            |replica: &&NodeId| before.get_zone(**replica) == before.get_zone(model.context.node_id);
+        let replica = *before.shards[0].replicas.iter().find(is_in_zone).unwrap();
+        model.down_machines.insert(model.get_machine(replica));
+        model.run_for(60);
+        model.assert_repaired();
+        model.assert_one_replica_per_zone();
+        assert!(!model.list_roles(leader_machine).contains(&Role::MachineLog), "leader_index {leader_index}");
+    }
 }
 
 #[test]

@@ -213,6 +213,6 @@ fn cluster_widens_for_a_sustained_load_and_keeps_its_partitions_when_machines_le
         ..LayoutChange::default()
     };
     model.run_command(AdminCommand::SetLayout(change)).unwrap();
-    model.run_for(120);
+    model.run_for(320);
     assert_eq!(Width::from_map(&model.state.map), Width::INLINE);
 }

@@ -12,7 +12,7 @@ use folkring_role::{Context, DiskLane, Pacer};
 use folkring_wire::admin::AdminCommand;
 use folkring_wire::batch::Control;
 use folkring_wire::sequencer::entry::{AppliedState, EntryHeader};
-use folkring_wire::{ClusterMap, Instant, Message, NodeId};
+use folkring_wire::{ClusterMap, Instant, Message, NodeId, Role};
 
 use super::Leader;
 
@@ -257,6 +257,18 @@ fn plan_membership(
     let is_retiring = |node_id| !map.is_node_in_service(node_id);
     if is_retiring(context.node_id) || !membership.voters.contains(&consensus.raft_id()) {
         consensus.hand_over_leadership(context, |voter| !is_retiring(voter.node_id()));
+    }
+    // The controller puts a successor on the leader's machine only if no other one of the zone can take it.
+    let is_receiving_replica = |node_id| {
+        map.nodes.get(&node_id).is_some_and(|own| {
+            let mut joining = map.joining_nodes.keys().map(|joining_id| &map.nodes[joining_id]);
+            joining.any(|spec| spec.machine_id == own.machine_id && matches!(spec.role, Role::Shard(_)))
+        })
+    };
+    if is_receiving_replica(context.node_id) {
+        consensus.hand_over_leadership(context, |voter| {
+            !is_retiring(voter.node_id()) && !is_receiving_replica(voter.node_id())
+        });
     }
     // Two wrong clocks would be a majority of three voters and set the log time, so silent voters then stay.
     let has_right_clocks = consensus.count_wrong_clocks(context, clock_time) < 2;

@@ -33,6 +33,9 @@ pub struct MapExtension {
     /// False until every entry of storage format 4 or earlier is stable. The replicas of those formats applied unstable ones.
     #[serde(skip)]
     pub has_stable_prefix: bool,
+    /// A recent load above the plan, for which every role but storage is sized.
+    #[serde(skip)]
+    pub surge_load: Option<super::Load>,
     /// For each recovery of the log that may have dropped a transaction: its cut, and the start revision of its generation.
     #[serde(skip)]
     pub recovery_cuts: Vec<(Revision, Revision)>,
@@ -67,6 +70,7 @@ define_stored_fields!(Format5Fields {
     wide: super::WideLayout,
     admission_version: u64,
     has_stable_prefix: bool,
+    surge_load: Option<super::Load>,
     recovery_cuts: Vec<(Revision, Revision)>,
     controls: super::Controls,
     control_command_ids: super::controls::CommandIds,

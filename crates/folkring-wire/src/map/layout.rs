@@ -31,6 +31,14 @@ impl Load {
         }
     }
 
+    pub fn combine_with(self, other: Self, combine: impl Fn(u64, u64) -> u64) -> Self {
+        Self {
+            requests_per_s: combine(self.requests_per_s, other.requests_per_s),
+            open_offer_count: combine(self.open_offer_count, other.open_offer_count),
+            feed_count: combine(self.feed_count, other.feed_count),
+        }
+    }
+
     pub fn get_request_scale(&self) -> f64 {
         self.requests_per_s as f64 / Self::SCALE_ONE.requests_per_s as f64
     }
@@ -69,6 +77,12 @@ pub struct Layout {
 impl ClusterMap {
     pub fn layout(&self) -> &Layout {
         &self.extension.layout
+    }
+
+    /// The planned load, or that of a surge above it.
+    pub fn get_expected_load(&self) -> Load {
+        let planned = self.layout().plan.load;
+        self.extension.surge_load.map_or(planned, |surge| surge.combine_with(planned, u64::max))
     }
 
     pub fn get_core_count(&self, machine_id: MachineId) -> usize {
