@@ -153,6 +153,21 @@ def read_machine_files(directory: Path) -> dict[Path, bytes]:
     return {path: path.read_bytes() for path in paths if path.is_file() and path.parent.name != "logs"}
 
 
+def check_widening(old: LocalCluster, new: LocalCluster, first_member_id: int) -> None:
+    expected = export_state(old)
+    new.run_command("cluster", "set-layout", "--stripes=2", "--cache-partitions=2")
+
+    def is_wide() -> bool:
+        layout = new.run_command("cluster", "status")["layout"]
+        return bool(layout["stripe_count"] == 2 and not layout["is_changing"])
+
+    wait_until(is_wide)
+    assert export_state(old) == expected
+    import_offers(old, range(first_member_id, first_member_id + 30))
+    assert old.run_command("solve", "--until-idle")["cleared_count"] >= 9
+    print("The upgraded cluster has widened without a stop.")
+
+
 def check_upgrade(old: LocalCluster, new: LocalCluster, offer_count: int) -> None:
     machines = old.run_command("cluster", "start")["machines"]
     old.run_command("backup", old.directory / "first-backup")
@@ -180,6 +195,7 @@ def check_upgrade(old: LocalCluster, new: LocalCluster, offer_count: int) -> Non
         recorder.api.send_request(f"/v1/members/{body['member_id']}/cancel-all", {"request_id": "cancel"})
     assert set(export_state(old)) == expected
     check_client_commands(old, 12 + 2 * offer_count)
+    check_widening(old, new, 102 + 2 * offer_count)
     check_backups(old, new, old.directory / "first-backup")
 
     new.run_command("cluster", "stop")

@@ -133,6 +133,19 @@ fn add_state_metrics(registry: &mut Registry, status: &v1::ClusterStatus) {
     add_metric::<Gauge>(registry, "cluster_revision", "Commit revision").set(status.revision as i64);
     add_metric::<Gauge>(registry, "cluster_problems", "Problems in `cluster status`")
         .set(status.problems.len() as i64);
+    if let Some(layout) = status.layout {
+        for (name, help, value) in [
+            ("cluster_stripes", "Stripes to which proxies send writes", layout.stripe_count),
+            ("cluster_cache_partitions", "Cache partitions that proxies ask", layout.cache_partition_count),
+            (
+                "cluster_layout_changing",
+                "1 while stripes or partitions are added or removed",
+                layout.is_changing.into(),
+            ),
+        ] {
+            add_metric::<Gauge>(registry, name, help).set(value.into());
+        }
+    }
     let states: Series<Gauge> = add_metric(registry, "cluster_state", "1 for the state in `cluster status`");
     for state in ClusterState::ALL.map(ClusterState::as_str) {
         states.get_or_create(&vec![("state", state.to_owned())]).set((status.state == state).into());

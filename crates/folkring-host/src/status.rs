@@ -58,6 +58,7 @@ pub struct ClusterStatus {
     pub slots: Option<SlotStatus>,
     /// With the first `MAX_LISTED_CONTROL_COUNT` members and subjects.
     pub controls: Option<v1::Controls>,
+    pub layout: Option<v1::LayoutStatus>,
     pub machines: Vec<MachineStatus>,
 }
 
@@ -104,6 +105,8 @@ pub struct NodeStatus {
     pub job: String,
     pub pid: Option<u32>,
     pub shard_id: Option<u32>,
+    pub stripe_id: Option<u32>,
+    pub partition_id: Option<u32>,
     pub is_leader: bool,
     pub healthy: bool,
     /// The cluster has no leader and is too large for every node to be asked.

@@ -7,6 +7,7 @@ use std::{
 };
 
 use clap::ValueEnum;
+use folkring_topology::has_planned_width;
 use folkring_wire::query::ScanTable;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
@@ -81,11 +82,11 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> BTreeMap<&'static str, u64> 
     if random.random_bool(0.3) {
         require_progress_without_one_machine(&mut simulation);
     }
-    if !simulation.has_planned_width() {
+    if !has_planned_width(&simulation.cluster.map) {
         simulation.recover_cluster();
         simulation.wait_until("the layout has the planned width", |simulation| {
             simulation.run_workload(1, 100 * MILLISECOND);
-            simulation.has_planned_width()
+            has_planned_width(&simulation.cluster.map)
         });
     }
     simulation.recover_and_verify();

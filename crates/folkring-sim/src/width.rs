@@ -1,9 +1,9 @@
 //! Random wide layouts, and changes between them.
 
 use folkring_gateway::ReadRequest;
-use folkring_topology::{CACHE_COPY_COUNT, RoleCounts, Width};
+use folkring_topology::{CACHE_COPY_COUNT, Width};
 use folkring_wire::admin::AdminCommand;
-use folkring_wire::map::{LayoutChange, Override, REPLICA_COUNT, ServiceState};
+use folkring_wire::map::{LayoutChange, Override, REPLICA_COUNT};
 use rand::{RngExt, SeedableRng};
 
 use crate::{Random, Simulation, SimulationConfig, trace};
@@ -67,16 +67,5 @@ impl Simulation {
         trace!(self.cluster, "fault: change the layout to {width:?}");
         self.cluster.count_event("simulated_layout_changes");
         self.request_width(width);
-    }
-
-    /// Whether the map has the planned stripes and partitions, and no others.
-    pub fn has_planned_width(&self) -> bool {
-        let (map, wide) = (&self.cluster.map, self.cluster.map.wide());
-        let mut states = wide
-            .stripes
-            .values()
-            .map(|spec| spec.state)
-            .chain(wide.partitions.values().map(|spec| spec.state));
-        states.all(|state| state == ServiceState::Open) && Width::from_map(map) == RoleCounts::new(map).width
     }
 }

@@ -32,7 +32,7 @@ pub use self::limits::check_plan;
 pub use self::links::{assign_links, transfer_links};
 use self::placement::{Placement, group_nodes_by_machine};
 pub use self::storage_links::collect_relayed_slots;
-pub use self::width::{CACHE_COPY_COUNT, Width};
+pub use self::width::{CACHE_COPY_COUNT, Width, has_planned_width};
 pub use self::zones::align_zones;
 
 pub const MAX_MACHINE_COUNT: usize = 2_000;

@@ -69,6 +69,14 @@ impl Width {
     }
 }
 
+/// Whether `map` has the planned stripes and partitions, and no others.
+pub fn has_planned_width(map: &ClusterMap) -> bool {
+    let wide = map.wide();
+    let mut states =
+        wide.stripes.values().map(|spec| spec.state).chain(wide.partitions.values().map(|spec| spec.state));
+    states.all(|state| state == ServiceState::Open) && Width::from_map(map) == plan_width(map)
+}
+
 /// The stripes and the partitions that `map` has or is about to have.
 fn count_current_parts(map: &ClusterMap) -> [usize; 2] {
     let stripe_count = map.wide().stripes.len() - map.list_stripes(ServiceState::Draining).count();

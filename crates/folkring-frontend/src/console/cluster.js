@@ -27,7 +27,7 @@ function describeCondition(machine) {
 function createMachineRow(machine) {
   const nodes = machine.nodes.map((node) => {
     const detail = machine.version === undefined || !node.detail ? "" : `– ${node.detail}`;
-    const words = [node.role, node.shard_id ?? "", node.is_leader ? "(leader)" : "", detail];
+    const words = [node.role.replace("_", " "), node.shard_id ?? node.stripe_id ?? node.partition_id ?? "", node.is_leader ? "(leader)" : "", detail];
     // Problems name sequencers by their node ids.
     if (node.role === "sequencer") words[1] = `node ${node.node_id}`;
     return createElement("span", { class: `node ${selectClass(machine, [node])}`, title: `node ${node.node_id}` }, words.join(" "));
@@ -51,6 +51,12 @@ function createGrids(status) {
   ]);
 }
 
+function describeLayout(layout) {
+  const describeCounts = (stripes, partitions) => stripes || partitions ? `stripes ${stripes}, cache partitions ${partitions}` : "inline";
+  const planned = describeCounts(layout.planned_stripe_count, layout.planned_cache_partition_count);
+  return `Layout: ${describeCounts(layout.stripe_count, layout.cache_partition_count)}${layout.is_changing ? ` (changing to ${planned})` : ""}`;
+}
+
 export function renderHealth(state, text, problems) {
   replaceContent("health", createElement("span", { class: state }, text));
   replaceContent("problems", ...problems.map((problem) => createElement("li", {}, problem)));
@@ -67,5 +73,6 @@ export function renderCluster(status) {
   const selected = machines.filter((machine) => machine.machine_id === selectedMachineId);
   const unhealthy = ["failure", "waiting"].flatMap((name) => machines.filter((machine) => selectClass(machine) === name));
   const listed = isLarge ? [...new Set([...selected, ...unhealthy])].slice(0, MAX_LISTED_MACHINE_COUNT) : machines;
-  replaceContent("cluster", ...(isLarge ? createGrids(status) : []), ...listed.map(createMachineRow));
+  const layout = status.layout ? [createElement("small", {}, describeLayout(status.layout))] : [];
+  replaceContent("cluster", ...layout, ...(isLarge ? createGrids(status) : []), ...listed.map(createMachineRow));
 }

@@ -1,7 +1,9 @@
 //! Converts a [`ClusterStatus`] to and from the API's message, which has no paths or processes.
 
 use folkring_api::v1;
-use folkring_wire::map::Controls;
+use folkring_topology::{RoleCounts, has_planned_width};
+use folkring_wire::ClusterMap;
+use folkring_wire::map::{Controls, ServiceState};
 
 use super::{ClusterState, ClusterStatus, MachineStatus, NodeStatus};
 
@@ -33,7 +35,7 @@ macro_rules! convert_status {
 
 convert_status!(
     ClusterStatus,
-    fields: [summary, revision, map_version, endpoints, problems, controls],
+    fields: [summary, revision, map_version, endpoints, problems, controls, layout],
     lists: [machines],
     state: state
 );
@@ -44,13 +46,25 @@ convert_status!(
 );
 convert_status!(
     NodeStatus,
-    fields: [node_id, role, job, shard_id, is_leader, healthy, is_health_unknown, revision, detail, counters],
+    fields: [node_id, role, job, shard_id, stripe_id, partition_id, is_leader, healthy, is_health_unknown, revision, detail, counters],
     lists: []
 );
 
 /// A state that a later release has added does not count as healthy.
 fn parse_state(name: &str) -> ClusterState {
     ClusterState::ALL.into_iter().find(|state| state.as_str() == name).unwrap_or(ClusterState::Degraded)
+}
+
+pub(super) fn describe_layout(map: &ClusterMap) -> v1::LayoutStatus {
+    let planned = RoleCounts::new(map).width;
+    v1::LayoutStatus {
+        stripe_count: map.list_stripes(ServiceState::Open).count() as u32,
+        cache_partition_count: map.list_partitions(ServiceState::Open).count() as u32,
+        planned_stripe_count: planned.stripe_count as u32,
+        planned_cache_partition_count: planned.partition_count as u32,
+        is_changing: !has_planned_width(map),
+        expected_requests_per_s: map.get_expected_load().requests_per_s,
+    }
 }
 
 /// Lists at most `max_count` members, and as many subjects.

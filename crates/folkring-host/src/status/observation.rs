@@ -87,6 +87,7 @@ impl Observation {
             problems,
             slots: Some(map.into()),
             controls: Some(super::describe_controls(map.controls(), super::MAX_LISTED_CONTROL_COUNT)),
+            layout: Some(super::conversion::describe_layout(map)),
             machines,
             ..ClusterStatus::default()
         }
@@ -154,6 +155,8 @@ impl Observation {
             node_id: node_id.0,
             role: spec.role.as_str().to_owned(),
             shard_id: if let Role::Shard(shard_id) = spec.role { Some(shard_id.0.into()) } else { None },
+            stripe_id: if let Role::LogServer(id) = spec.role { Some(id.0.into()) } else { None },
+            partition_id: if let Role::Cache(id) = spec.role { Some(id.0) } else { None },
             healthy: status.is_healthy,
             is_health_unknown,
             revision: status.revision.0,

@@ -1,6 +1,7 @@
 //! Changes of machines and slot owners under load, with a crash during each change.
 
 mod drains;
+mod width;
 
 use folkring_book::{MemberId, Operation, SLOT_COUNT};
 use folkring_gateway::ReadRequest;

@@ -32,4 +32,5 @@ mod support;
 mod surviving_disks;
 mod time_jumps;
 mod token_file;
+mod wide;
 mod workload;

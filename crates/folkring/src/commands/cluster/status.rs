@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use folkring_client::v1;
 use folkring_deployment::fetch_cluster_status;
 use folkring_host::status::{ClusterState, ClusterStatus, MachineStatus, SlotStatus, format_bytes};
 
@@ -50,7 +51,7 @@ pub fn print_status(globals: &Globals, status: &ClusterStatus) -> Result<()> {
             return "The cluster is stopped; `folkring cluster start` starts it.".to_owned();
         }
         format!(
-            "Cluster:   {}, {healthy_count} of {} nodes healthy, revision {}\nEndpoints: {}\nToken:     {}\n{}{}\n{}\n{}",
+            "Cluster:   {}, {healthy_count} of {} nodes healthy, revision {}\nEndpoints: {}\nToken:     {}\n{}{}{}\n{}\n{}",
             status.summary,
             status.list_nodes().count(),
             status.revision,
@@ -58,6 +59,7 @@ pub fn print_status(globals: &Globals, status: &ClusterStatus) -> Result<()> {
             status.token_file.display(),
             status.controls.as_ref().map(|controls| format_controls(controls, MAX_DISPLAYED_CONTROL_COUNT) + "\n").unwrap_or_default(),
             status.slots.as_ref().map(format_slots).unwrap_or_default(),
+            status.layout.map(format_layout).unwrap_or_default(),
             format_machines(&status.machines),
             status.describe_problems(MAX_PROBLEM_LINE_COUNT)
         )
@@ -68,6 +70,19 @@ fn format_slots(SlotStatus { slot_counts, moving_slot_count }: &SlotStatus) -> S
     let (minimum, maximum) = (slot_counts.iter().min().unwrap_or(&0), slot_counts.iter().max().unwrap_or(&0));
     let range = if minimum == maximum { minimum.to_string() } else { format!("{minimum} to {maximum}") };
     format!("Shards:    {}, with {range} slots each; {moving_slot_count} slots moving\n", slot_counts.len())
+}
+
+fn format_layout(layout: v1::LayoutStatus) -> String {
+    let format_counts = |stripe_count, partition_count| match (stripe_count, partition_count) {
+        (0, 0) => "inline".to_owned(),
+        _ => format!("stripes {stripe_count}, cache partitions {partition_count}"),
+    };
+    let mut text = format_counts(layout.stripe_count, layout.cache_partition_count);
+    if layout.is_changing {
+        let planned = format_counts(layout.planned_stripe_count, layout.planned_cache_partition_count);
+        text += &if planned == text { " (changing)".to_owned() } else { format!(" (changing to {planned})") };
+    }
+    format!("Layout:    {text}; sized for {} requests/s\n", layout.expected_requests_per_s)
 }
 
 pub fn format_endpoints(endpoints: &[String]) -> String {
@@ -129,8 +144,12 @@ fn format_extremes(machines: &[MachineStatus]) -> String {
 /// For example `gateway, 8 shards`.
 pub fn format_roles<'a>(roles: impl Iterator<Item = &'a str>) -> String {
     let format_role =
-        |(role, count): (&str, usize)| if count == 1 { role.to_owned() } else { format!("{count} {role}s") };
-    count_values(roles).into_iter().map(format_role).collect::<Vec<_>>().join(", ")
+        |(role, count): (String, usize)| if count == 1 { role } else { format!("{count} {role}s") };
+    count_values(roles.map(|role| role.replace('_', " ")))
+        .into_iter()
+        .map(format_role)
+        .collect::<Vec<_>>()
+        .join(", ")
 }
 
 /// A table of the number of machines with each combination of roles.
