@@ -38,6 +38,8 @@ pub struct TrafficReport {
 
 pub struct BudgetRun {
     pub simulation: Simulation,
+    /// Otherwise each request is attempted once, on a random write gateway.
+    pub uses_client_library: bool,
     scale: f64,
     offer_ids: Vec<OfferId>,
     indexed_transaction_count: usize,
@@ -68,7 +70,13 @@ impl BudgetRun {
     }
 
     pub fn from_simulation(simulation: Simulation, scale: f64) -> Self {
-        let mut run = Self { simulation, scale, offer_ids: Vec::new(), indexed_transaction_count: 0 };
+        let mut run = Self {
+            simulation,
+            uses_client_library: false,
+            scale,
+            offer_ids: Vec::new(),
+            indexed_transaction_count: 0,
+        };
         run.simulation.wait_until_healthy();
         run.submit_load(500 * MILLISECOND, Self::generate_post);
         run.simulation.run_for(200 * MILLISECOND);
@@ -121,11 +129,11 @@ impl BudgetRun {
             load.bytes_per_second = load.bytes_per_second.max(convert_to_rate(traffic.byte_count));
             load.peer_count = load.peer_count.max(traffic.peers.len());
         }
-        let attempts = self.simulation.clients.requests.iter().flat_map(|request| &request.attempts);
-        let mut latencies: Vec<_> = attempts
-            .filter_map(|attempt| {
-                let (_, received_at) = attempt.result.as_ref()?;
-                (received_at + duration > cluster.now).then(|| received_at - attempt.sent_at)
+        let mut latencies: Vec<_> = (self.simulation.clients.requests.iter())
+            .filter_map(|request| {
+                let received_at =
+                    request.attempts.iter().filter_map(|attempt| Some(attempt.result.as_ref()?.1)).min()?;
+                (received_at + duration > cluster.now).then(|| received_at - request.attempts[0].sent_at)
             })
             .collect();
         latencies.sort_unstable();
@@ -141,6 +149,7 @@ impl BudgetRun {
     }
 
     fn submit_load(&mut self, duration: Microseconds, generate: fn(&mut Self) -> Operation) {
+        self.simulation.clients.prefers_write_gateways = self.uses_client_library;
         let mut gateways = self.simulation.cluster.map.list_write_gateways();
         gateways.retain(|&gateway| self.simulation.cluster.is_running(gateway));
         for _ in 0..duration / MILLISECOND {
@@ -149,7 +158,7 @@ impl BudgetRun {
                 let operation = generate(self);
                 let request = self.simulation.workload.create_request(operation);
                 let gateway = gateways.choose(&mut self.simulation.cluster.random).copied();
-                self.simulation.submit_write(&request, gateway);
+                self.simulation.submit_write(&request, gateway.filter(|_| !self.uses_client_library));
             }
             self.simulation.run_for(MILLISECOND);
         }

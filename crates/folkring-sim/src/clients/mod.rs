@@ -43,6 +43,8 @@ struct Call {
 #[derive(Default)]
 pub struct Clients {
     pub retry_policy: RetryPolicy,
+    /// Otherwise the writers use every gateway, so that all roles of a gateway meet faults together.
+    pub(crate) prefers_write_gateways: bool,
     pub response_loss_probability: f64,
     /// The probability that a write reaches its gateway up to 4 s late, possibly after its own retry.
     pub request_delay_probability: f64,

@@ -71,8 +71,12 @@ impl Clients {
 
     /// Returns a random writer, which then knows the current gateways.
     fn select_writer(&mut self, cluster: &mut Cluster) -> usize {
-        let gateways =
-            Vec::from_iter(cluster.list_nodes(Role::Gateway).iter().map(|gateway| gateway.0 as usize));
+        let gateways = if self.prefers_write_gateways {
+            cluster.map.list_write_gateways()
+        } else {
+            cluster.list_nodes(Role::Gateway)
+        };
+        let gateways = Vec::from_iter(gateways.iter().map(|gateway| gateway.0 as usize));
         for index in self.writers.len()..gateways.len() {
             let selector = GatewaySelector::new(index, gateways.clone(), Vec::new(), cluster.random.random());
             // No interval exceeds this timer resolution, so nothing is paced: a simulated client has no packet cost.

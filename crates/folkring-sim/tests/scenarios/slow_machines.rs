@@ -2,6 +2,8 @@
 //!
 //! Hops and syncs take as long as on one-core machines. All times are virtual.
 
+mod spells;
+
 use folkring_sim::{BudgetRun, Cluster, MILLISECOND, Microseconds, SECOND, Simulation, SimulationConfig};
 use folkring_wire::{MachineId, NodeId, Role};
 
