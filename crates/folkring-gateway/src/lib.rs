@@ -27,6 +27,7 @@ mod unstable_log;
 use std::time::Duration;
 
 use folkring_book::{Refusal, RejectionReason, Revision, UnknownCause, WriteResult};
+use folkring_role::delay::estimate_own_delay;
 use folkring_role::{Context, Pacer, RoleMachine};
 use folkring_stream::{GapPolicy, Subscriber};
 use folkring_wire::codec::{decode_value, decode_values};
@@ -87,6 +88,9 @@ pub struct Gateway {
     pages: Pages,
     outputs: Vec<GatewayOutput>,
     result_pacer: ResultPacer,
+    /// Until this time, clients hear that this gateway is overloaded.
+    overloaded_until: Instant,
+    reported_refusal_count: u64,
     statistics: Statistics,
 }
 
@@ -110,6 +114,8 @@ impl Gateway {
             pages: Pages::default(),
             outputs: Vec::new(),
             result_pacer: ResultPacer::default(),
+            overloaded_until: Instant::default(),
+            reported_refusal_count: 0,
             statistics: Statistics::default(),
         }
     }
@@ -185,6 +191,18 @@ impl Gateway {
     /// Returns the time until writes next leave and a tick's length, or `None` while they leave at once.
     pub fn find_next_tick(&self, context: &Context) -> Option<(Duration, Duration)> {
         self.proxy_link.send_pacer.find_next_tick(context)
+    }
+
+    /// The delay that a write must expect here beyond the cluster's usual latency. Clients compare gateways by it.
+    pub fn estimate_delay(&mut self, context: &Context) -> Duration {
+        let refusal_count = self.statistics.overload_refusal_count;
+        if std::mem::replace(&mut self.reported_refusal_count, refusal_count) != refusal_count {
+            self.overloaded_until = context.now + context.settings.health_interval();
+        }
+        let is_refusing = context.now < self.overloaded_until || !self.is_ready(context);
+        estimate_own_delay(context)
+            + self.proxy_link.paths.get_stall_duration(context)
+            + context.settings.proposal_queue_timeout() * is_refusing.into()
     }
 
     /// Whether this gateway can commit and read, as far as it knows.
@@ -265,14 +283,16 @@ impl Gateway {
             stage_times = new_times.unwrap_or(stage_times);
             has_reached_leader |=
                 matches!(response, Response::Revision { .. } | Response::Write(WriteResult::Committed(_)));
-            if let Some(completion) = self.proxy_link.complete_task(context, task_id, response, stage_times) {
+            if let Some(completion) =
+                self.proxy_link.handle_response(context, from, (task_id, stage_times, response))
+            {
                 self.handle_completion(context, completion);
             }
         }
         if has_reached_leader {
             self.reachability.record_contact(context);
             self.proxy_link.credits.record_leader_result();
-            self.proxy_link.paths.record_progress(context, from);
+            self.proxy_link.record_progress(context, from);
         }
     }
 
@@ -350,7 +370,12 @@ impl RoleMachine for Gateway {
             Message::Responses { origin, sequence, grant, responses }
                 if origin.incarnation == context.incarnation =>
             {
-                self.proxy_link.credits.grant = grant.unwrap_or(self.proxy_link.credits.grant);
+                // A standby that answers copies knows nothing of this gateway's demand.
+                if let Some(grant) =
+                    grant.filter(|_| self.proxy_link.paths.selector.get_current() == Some(from))
+                {
+                    self.proxy_link.credits.grant = grant;
+                }
                 self.proxy_link.detect_loss(from, sequence);
                 self.handle_responses(context, from, &responses);
             }
@@ -366,7 +391,7 @@ impl RoleMachine for Gateway {
                     self.reachability.record_contact(context);
                 }
                 if tag != reachability::PROBE_TAG {
-                    self.proxy_link.handle_probe_reply(context, from, tag, has_leader, own_delay);
+                    self.proxy_link.paths.handle_probe_reply(context, from, tag, has_leader, own_delay);
                 }
             }
             // This gateway would accept the page from a replica of its own, earlier generation.
@@ -424,7 +449,7 @@ impl RoleMachine for Gateway {
             self.reachability.schedule_probes(context.now + context.settings.health_interval());
             self.joins.shrink_storage();
         }
-        self.proxy_link.probe_paths(context);
+        self.proxy_link.poll_paths(context);
         self.reachability.poll(context);
         self.rate_limiter.poll(context);
         self.reads.poll(context);

@@ -1,18 +1,21 @@
-//! The gateway's tasks in flight: paced batches to one proxy, and resends of those that get no response.
+//! The gateway's tasks in flight: paced batches to one proxy, and copies of those that get no response.
 //!
-//! Tasks are resent when [`Paths`] leaves a silent or closed path, or a slow one that has a backlog.
+//! A late batch also goes to the standby that [`Paths`] names. Tasks are resent when it leaves a failed path, or a slow
+//! one that has a backlog.
 
+use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use folkring_book::{Refusal, UnknownCause, WriteResult};
 use folkring_flow::CreditAccount;
 use folkring_role::pacing::TickPacer;
 use folkring_role::{Context, Pacer};
+use folkring_route::SwitchCause;
 use folkring_wire::codec::append_value;
+use folkring_wire::credit::Demand;
 use folkring_wire::task::{Response, Task};
-use folkring_wire::{Instant, Message, NodeId, Stage, StageTimes};
+use folkring_wire::{Instant, Message, NodeId, Stage, StageTimes, Tick};
 use rustc_hash::FxHashMap;
 
 use crate::joins::JoinKey;
@@ -44,7 +47,7 @@ struct TaskState {
     /// The part of a cancel's weight that holds no credits.
     uncredited_weight: usize,
     started_at: Instant,
-    /// An earlier attempt is unanswered, so a refusal does not show that the task had no effect.
+    /// Another copy may be unanswered, so a refusal does not show that the task had no effect.
     was_resent: bool,
 }
 
@@ -52,18 +55,37 @@ struct SentTask {
     state: TaskState,
     submission: Bytes,
     target: NodeId,
+    /// The standby that has a copy and has not answered it.
+    hedge_target: Option<NodeId>,
     sent_at: Instant,
     may_be_lost: bool,
+}
+
+impl SentTask {
+    /// Forgets the copy at `target` if the task has another. Returns whether it did.
+    fn remove_copy(&mut self, target: NodeId) -> bool {
+        let Some(standby) =
+            self.hedge_target.take_if(|&mut standby| [self.target, standby].contains(&target))
+        else {
+            return false;
+        };
+        if target == self.target {
+            self.target = standby;
+        }
+        true
+    }
 }
 
 #[derive(Default)]
 struct Target {
     /// The proxy process behind it.
     proxy_incarnation: Option<u64>,
+    submit_sequence: u64,
     response_sequence: u64,
+    /// Whether a response has required the leader since the connection last closed.
+    has_progressed: bool,
 }
 
-#[derive(Default)]
 pub(crate) struct ProxyLink {
     buffer: Vec<u8>,
     unsent: Vec<(u64, Range<usize>, TaskState)>,
@@ -71,17 +93,20 @@ pub(crate) struct ProxyLink {
     batch_weight: usize,
     batch_sent_at: Instant,
     sent: FxHashMap<u64, SentTask>,
+    /// The send time and the task ids of each batch, oldest first. Completed tasks are removed only from the first.
+    sent_batches: VecDeque<(Instant, Vec<u64>)>,
+    /// The standby that has copies of the batches up to this send time.
+    hedged_until: Option<(NodeId, Instant)>,
     in_flight_weight: usize,
     pub(crate) credits: CreditAccount,
     /// Of the writes that wait for credits.
     pub(crate) queued_weight: usize,
     last_task_id: u64,
-    last_sequence: u64,
     pub(crate) paths: Paths,
     targets: FxHashMap<NodeId, Target>,
     pub(crate) send_pacer: TickPacer,
     /// The tick of the last paced batch.
-    tick: folkring_wire::Tick,
+    tick: Tick,
     /// Whether the next tick gets a batch even without a task. The proxy would otherwise wait for it, and miss the
     /// leader's entry for that tick.
     needs_empty_batch: bool,
@@ -99,7 +124,25 @@ pub(crate) fn shrink_sparse_map<K: Eq + std::hash::Hash, V>(map: &mut FxHashMap<
 
 impl ProxyLink {
     pub(crate) fn new(context: &Context) -> Self {
-        Self { credits: CreditAccount::new(&context.settings), ..Self::default() }
+        Self {
+            buffer: Vec::new(),
+            unsent: Vec::new(),
+            batch_weight: 0,
+            batch_sent_at: Instant::default(),
+            sent: FxHashMap::default(),
+            sent_batches: VecDeque::new(),
+            hedged_until: None,
+            in_flight_weight: 0,
+            credits: CreditAccount::new(&context.settings),
+            queued_weight: 0,
+            last_task_id: 0,
+            paths: Paths::new(context),
+            targets: FxHashMap::default(),
+            send_pacer: TickPacer::default(),
+            tick: Tick::default(),
+            needs_empty_batch: false,
+            timeout_pacer: Pacer::default(),
+        }
     }
 
     /// Whether another write may be submitted.
@@ -150,29 +193,74 @@ impl ProxyLink {
         }
         // A gateway that was removed from the map has no target, and its tasks time out.
         let target = self.paths.get_current_target(context);
+        self.sent_batches.push_back((context.now, self.unsent.iter().map(|task| task.0).collect()));
+        self.paths.selector.hedger.record_request();
         for (task_id, range, state) in self.unsent.drain(..) {
             let (submission, target) = (submissions.slice(range), target.unwrap_or_default());
             self.sent.insert(
                 task_id,
-                SentTask { state, submission, target, sent_at: context.now, may_be_lost: false },
+                SentTask {
+                    state,
+                    submission,
+                    target,
+                    hedge_target: None,
+                    sent_at: context.now,
+                    may_be_lost: false,
+                },
             );
         }
         shrink_sparse_map(&mut self.sent);
-        self.last_sequence += 1;
-        let origin = get_origin(context);
         if let Some(target) = target {
-            let proxy_incarnation = self.targets.entry(target).or_default().proxy_incarnation;
-            context.send_message(
-                target,
-                Message::Submit {
-                    origin,
-                    sequence: self.last_sequence,
-                    tick: self.tick,
-                    proxy_incarnation,
-                    demand: self.credits.take_demand(self.queued_weight),
-                    submissions,
-                },
-            );
+            let demand = self.credits.take_demand(self.queued_weight);
+            self.send_submissions(context, target, self.tick, demand, submissions);
+        }
+    }
+
+    fn send_submissions(
+        &mut self,
+        context: &mut Context,
+        to: NodeId,
+        tick: Tick,
+        demand: Demand,
+        submissions: Bytes,
+    ) {
+        let (origin, target) = (get_origin(context), self.targets.entry(to).or_default());
+        target.submit_sequence += 1;
+        let (sequence, proxy_incarnation) = (target.submit_sequence, target.proxy_incarnation);
+        context.send_message(
+            to,
+            Message::Submit { origin, sequence, tick, proxy_incarnation, demand, submissions },
+        );
+    }
+
+    /// The copies take no credits.
+    fn hedge_batches(&mut self, context: &mut Context, standby: NodeId) {
+        let mut submissions = Vec::new();
+        for (sent_at, task_ids) in &self.sent_batches {
+            let is_hedged =
+                self.hedged_until.is_some_and(|(target, time)| target == standby && *sent_at <= time);
+            if is_hedged || task_ids.is_empty() {
+                continue;
+            }
+            if submissions.len() >= MAX_MESSAGE_BYTES || !self.paths.selector.hedger.try_hedge(context.now.0)
+            {
+                break;
+            }
+            context.count_event("gateway_hedged_batches");
+            self.hedged_until = Some((standby, *sent_at));
+            for task_id in task_ids {
+                if let Some(task) = self
+                    .sent
+                    .get_mut(task_id)
+                    .filter(|task| task.sent_at == *sent_at && task.target != standby)
+                {
+                    (task.hedge_target, task.state.was_resent) = (Some(standby), true);
+                    submissions.extend_from_slice(&task.submission);
+                }
+            }
+        }
+        if !submissions.is_empty() {
+            self.send_submissions(context, standby, self.tick, Demand::default(), submissions.into());
         }
     }
 
@@ -191,10 +279,16 @@ impl ProxyLink {
 
     /// Acts once per period of progress, so a target that refuses connections causes no loop.
     pub(crate) fn handle_link_down(&mut self, context: &mut Context, peer: NodeId) {
-        if self.paths.take_progress(peer) {
-            self.paths.leave_target(context, peer);
+        if self.targets.get_mut(&peer).is_some_and(|target| std::mem::take(&mut target.has_progressed)) {
+            self.paths.handle_link_down(context, peer);
             self.resend_tasks_of(context, peer, true);
         }
+    }
+
+    /// Records that `target` reaches the leader.
+    pub(crate) fn record_progress(&mut self, context: &Context, target: NodeId) {
+        self.targets.entry(target).or_default().has_progressed = true;
+        self.paths.selector.record_answer(context.now.0, target);
     }
 
     /// After a gap in the `sequence` of `Responses`, the tasks in flight are resent after one `proxy_timeout`.
@@ -206,46 +300,70 @@ impl ProxyLink {
         }
     }
 
-    pub(crate) fn handle_probe_reply(
-        &mut self,
-        context: &Context,
-        target: NodeId,
-        tag: u64,
-        has_leader: bool,
-        own_delay: Duration,
-    ) {
-        self.paths.handle_probe_reply(context, target, tag, has_leader, own_delay);
-        // The target may hear the leader and still fail these tasks, so they first go to the other one.
-        if has_leader && !self.unsent.iter().any(|(.., state)| state.was_resent) {
-            self.paths.return_to_target(context, target);
+    pub(crate) fn poll_paths(&mut self, context: &mut Context) {
+        self.paths.get_current_target(context);
+        let oldest_sent_at = self.find_oldest_send_time();
+        if let Some(switch) = self.paths.poll(context, oldest_sent_at) {
+            let has_backlog =
+                oldest_sent_at.is_some_and(|time| context.now >= time + context.settings.proxy_timeout());
+            if switch.cause == SwitchCause::Failed || has_backlog {
+                self.resend_tasks_of(context, switch.from, true);
+            }
+            context.request_poll(context.now);
+        }
+        if let Some(standby) = self.paths.selector.get_hedge_route() {
+            self.hedge_batches(context, standby);
         }
     }
 
-    pub(crate) fn probe_paths(&mut self, context: &mut Context) {
-        self.paths.poll(context, self.sent.is_empty());
-        if let Some(target) = self.paths.find_failed_target(context) {
-            self.paths.leave_target(context, target);
-            self.resend_tasks_of(context, target, true);
-            context.request_poll(context.now);
+    fn find_oldest_send_time(&mut self) -> Option<Instant> {
+        while let Some((sent_at, task_ids)) = self.sent_batches.front_mut() {
+            let is_complete =
+                |task_id: &mut u64| self.sent.get(task_id).is_none_or(|task| task.sent_at != *sent_at);
+            while task_ids.pop_if(is_complete).is_some() {}
+            if !task_ids.is_empty() {
+                return Some(*sent_at);
+            }
+            self.sent_batches.pop_front();
         }
-        let is_overdue = |task: &SentTask| context.now >= task.sent_at + context.settings.proxy_timeout();
-        if let Some(target) = self.paths.abandoned_target.take()
-            && self.sent.values().any(|task| task.target == target && is_overdue(task))
-        {
-            self.resend_tasks_of(context, target, true);
-            context.request_poll(context.now);
-        }
+        None
     }
 
+    /// A task whose copy is at the current target needs no further one.
     fn resend_tasks_of(&mut self, context: &mut Context, target: NodeId, may_have_run: bool) {
+        self.hedged_until.take_if(|(standby, _)| *standby == target);
+        let current_target = self.paths.get_current_target(context);
+        for task in self.sent.values_mut() {
+            if task.hedge_target == Some(target)
+                || (task.target == target && task.hedge_target == current_target)
+            {
+                task.remove_copy(target);
+            }
+        }
         let mut task_ids: Vec<_> =
             self.sent.iter().filter(|(_, task)| task.target == target).map(|(&task_id, _)| task_id).collect();
         task_ids.sort_unstable();
         task_ids.into_iter().for_each(|task_id| self.resend_task(context, task_id, may_have_run));
     }
 
-    /// Returns `None` for a task that is already complete.
-    pub(crate) fn complete_task(
+    /// Returns `None` for a task that is already complete, or whose other copy may still succeed.
+    pub(crate) fn handle_response(
+        &mut self,
+        context: &Context,
+        from: NodeId,
+        (task_id, stage_times, response): (u64, StageTimes, Response),
+    ) -> Option<Completion> {
+        if let Response::Write(WriteResult::Refused(_) | WriteResult::Unknown(UnknownCause::Timeout)) =
+            &response
+            && let Some(task) = self.sent.get_mut(&task_id)
+            && task.remove_copy(from)
+        {
+            return None;
+        }
+        self.complete_task(context, task_id, response, stage_times)
+    }
+
+    fn complete_task(
         &mut self,
         context: &Context,
         task_id: u64,
@@ -290,17 +408,12 @@ impl ProxyLink {
         let mut completions = Vec::new();
         for task_id in task_ids {
             let Some(task) = self.sent.get(&task_id) else { continue };
-            let silence = now.duration_since(self.paths.get_silence_start(task.target, task.sent_at));
-            let loss_timeout = timeout * if task.may_be_lost { 1 } else { LOSS_TIMEOUT_COUNT };
+            // The selector watches only the current target.
+            let may_be_lost = task.may_be_lost || Some(task.target) != current_target;
+            let loss_timeout = timeout * if may_be_lost { 1 } else { LOSS_TIMEOUT_COUNT };
             if now >= task.state.started_at + context.settings.request_timeout() {
                 let response = Response::Write(WriteResult::Unknown(UnknownCause::Timeout));
                 completions.extend(self.complete_task(context, task_id, response, StageTimes::default()));
-            } else if silence >= timeout {
-                let target = task.target;
-                if Some(target) == current_target {
-                    self.paths.leave_target(context, target);
-                }
-                self.resend_tasks_of(context, target, true);
             } else if now >= task.sent_at + loss_timeout {
                 context.count_event("gateway_overdue_resends");
                 self.resend_task(context, task_id, true);

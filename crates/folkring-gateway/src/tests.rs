@@ -73,20 +73,51 @@ fn poll_submits(gateway: &mut Gateway, context: &mut Context, now_ms: u64) -> Ve
     submits
 }
 
-#[test]
-fn refusal_of_a_resend_is_reported_as_unknown() {
-    let context = &mut build_context(Role::Gateway, Settings::default());
-    let gateway = &mut build_gateway(context);
+/// Submits a write whose proxy stays silent, while the others answer probes with `has_leader`. Returns its `Submit`s.
+fn submit_to_silent_proxy(
+    gateway: &mut Gateway,
+    context: &mut Context,
+    has_leader: bool,
+) -> Vec<(NodeId, Submission)> {
     gateway.submit_write(context, 7, prepare_proposal("fleet", "id", 5, VersionCheck::Exact));
-    let first = poll_submits(gateway, context, 0).remove(0);
-    let second = poll_submits(gateway, context, 300).remove(0);
-    assert!(first.0 != second.0 && first.1 == second.1);
-    let refusal = Response::Write(WriteResult::Refused(Refusal::Overloaded));
-    gateway.handle_responses(context, second.0, &encode_value(&(second.1.0, None::<()>, refusal)));
-    assert!(matches!(
-        gateway.drain_outputs().as_slice(),
-        [GatewayOutput::Write { ticket: 7, result: WriteResult::Unknown(_), .. }]
-    ));
+    let mut submits = poll_submits(gateway, context, 0);
+    for now_ms in (100..1_000).step_by(100) {
+        for target in context.get_own_spec().unwrap().request_targets.clone().into_iter().skip(1) {
+            let (origin, tag) = (paths::get_origin(context), context.now.0);
+            let reply = Message::PathProbed { origin, tag, has_leader, own_delay: Duration::ZERO };
+            gateway.handle_message(context, target, reply);
+        }
+        submits.extend(poll_submits(gateway, context, now_ms));
+    }
+    submits
+}
+
+#[test]
+fn late_write_gets_no_copy_while_no_proxy_hears_a_leader() {
+    let context = &mut build_context(Role::Gateway, Settings::default());
+    assert_eq!(submit_to_silent_proxy(&mut build_gateway(context), context, false).len(), 1);
+}
+
+#[test]
+fn refusal_of_one_copy_waits_for_the_other() {
+    let commit = WriteResult::Committed(Commit { revision: Revision(1), effect: Effect::CancelledAll });
+    let (refusal, unknown) =
+        (WriteResult::Refused(Refusal::Overloaded), WriteResult::Unknown(UnknownCause::Timeout));
+    for (refused_index, last_result, expected) in
+        [(0, &commit, &commit), (1, &commit, &commit), (1, &refusal, &unknown)]
+    {
+        let context = &mut build_context(Role::Gateway, Settings::default());
+        let gateway = &mut build_gateway(context);
+        let submits = submit_to_silent_proxy(gateway, context, true);
+        assert!(submits.len() == 2 && submits[0].0 != submits[1].0 && submits[0].1 == submits[1].1);
+        respond(gateway, context, &submits[refused_index], Response::Write(refusal.clone()));
+        assert_eq!(gateway.drain_outputs().count(), 0);
+        respond(gateway, context, &submits[1 - refused_index], Response::Write(last_result.clone()));
+        assert!(matches!(
+            gateway.drain_outputs().as_slice(),
+            [GatewayOutput::Write { ticket: 7, result, .. }] if result == expected
+        ));
+    }
 }
 
 #[test]

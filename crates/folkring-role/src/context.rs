@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use folkring_book::UnixMillis;
+use folkring_route::RoutePolicy;
 use folkring_wire::map::NodeSpec;
 use folkring_wire::{ClusterMap, Instant, Message, NodeId, Settings};
 
@@ -130,6 +131,15 @@ impl Context {
 
     pub fn get_min_hedge_delay(&self) -> Duration {
         self.settings.hedge_delay().max(self.get_tick_length() * 2)
+    }
+
+    /// How a node judges its proxy or its log source. It follows the tick.
+    pub fn get_route_policy(&self) -> RoutePolicy {
+        RoutePolicy {
+            margin_us: self.settings.slow_route_margin_ms * 1_000,
+            min_hedge_delay_us: (self.get_busy_interval() * 2).as_micros() as u64,
+            max_hedge_delay_us: self.settings.proxy_timeout_ms * 1_000,
+        }
     }
 
     /// `None` once this node has been removed from the map.

@@ -6,7 +6,7 @@ const REQUESTS_PER_HEDGE: u64 = 10;
 /// The hedges that the budget holds at most, and at the start. They cover one stall.
 const MAX_HEDGE_COUNT: u64 = 32;
 /// A sender without any budget may still hedge once in this time, because one that waits sends no requests that earn it.
-pub(crate) const MAX_HEDGE_INTERVAL_US: u64 = 250_000;
+const MAX_HEDGE_INTERVAL_US: u64 = 250_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Hedger {
@@ -38,9 +38,13 @@ impl Hedger {
         self.debt = self.debt.saturating_sub(1);
     }
 
+    pub(crate) fn has_budget(&self) -> bool {
+        self.debt + REQUESTS_PER_HEDGE <= MAX_HEDGE_COUNT * REQUESTS_PER_HEDGE
+    }
+
     /// Returns whether the caller may send one copy, and if so charges it to the budget.
     pub fn try_hedge(&mut self, now_us: u64) -> bool {
-        let has_budget = self.debt + REQUESTS_PER_HEDGE <= MAX_HEDGE_COUNT * REQUESTS_PER_HEDGE;
+        let has_budget = self.has_budget();
         if !has_budget && now_us < self.next_free_hedge_us {
             return false;
         }

@@ -40,6 +40,16 @@ impl ExcessSum {
         self.is_slow
     }
 
+    /// Whether the node is slow and has not improved in the last period.
+    pub(crate) fn is_at_limit(&self) -> bool {
+        self.sum_us == SLOW_SUM_US
+    }
+
+    /// Whether the sum has reached the most that one period adds.
+    pub(crate) fn has_clear_excess(&self) -> bool {
+        self.sum_us >= MAX_EXCESS_US
+    }
+
     pub fn is_suspected(&self) -> bool {
         self.sum_us > 0
     }

@@ -20,7 +20,6 @@ use folkring_wire::{ClusterMap, Instant, Message, NodeId, Role};
 
 /// The delay that the inline path counts as having, so that any log server which answers is better.
 const INLINE_DELAY_US: u64 = 1_000_000;
-const PROBE_INTERVAL_US: u64 = 500_000;
 /// The leader's horizon passes a body within this many health intervals.
 const HORIZON_INTERVAL_COUNT: u32 = 5;
 
@@ -55,24 +54,19 @@ pub(crate) struct BodySender {
     retained: Vec<RetainedBody>,
     /// Of `awaited` and `retained`.
     byte_count: usize,
-    /// When the current route last answered, or was selected.
-    answered_at: Instant,
     /// When any log server last answered a probe.
     probed_at: Instant,
 }
 
 impl Default for BodySender {
     fn default() -> Self {
-        let policy =
-            RoutePolicy { margin_us: 0, min_hedge_delay_us: 0, probe_interval_us: PROBE_INTERVAL_US };
         Self {
-            selector: RouteSelector::new(policy),
+            selector: RouteSelector::new(RoutePolicy::default(), 0),
             routes_map_version: None,
             base: None,
             awaited: BTreeMap::new(),
             retained: Vec::new(),
             byte_count: 0,
-            answered_at: Instant::default(),
             probed_at: Instant::default(),
         }
     }
@@ -165,34 +159,23 @@ impl BodySender {
 
     fn update_routes(&mut self, context: &Context) {
         let map = context.map();
+        if self.routes_map_version.is_none() {
+            self.selector = RouteSelector::new(RoutePolicy::default(), context.node_id.0.into());
+        }
         if self.routes_map_version.replace(map.version) != Some(map.version) {
             self.selector.set_routes(&list_routes(map, context.node_id));
         }
     }
 
-    /// Since when the current route has been silent while a body awaits it.
-    fn get_awaited_since(&self) -> Option<Instant> {
-        Some(self.awaited.values().next()?.routes.first()?.1.max(self.answered_at))
-    }
-
     /// Call it for each reply to a batch, also for a repeated one.
-    fn record_reply(&mut self, context: &Context, from: NodeId, name: BatchName) {
+    fn record_reply(&mut self, context: &Context, from: NodeId) {
         let route =
             if context.map().get_stripe_of(from).is_some() { Route::Carrier(from) } else { Route::Inline };
-        if self.selector.get_current() == Some(route) {
-            if let Some(time) = self.get_awaited_since() {
-                self.selector.hedger.record_wait(context.now.0 - time.0);
-            }
-            self.answered_at = context.now;
-        } else if let Some(sent) = self.awaited.get(&name)
-            && let Some(&(_, sent_at)) = sent.routes.iter().find(|&&(taken, _)| taken == route)
-        {
-            self.selector.record_hedge_answer(context.now.0, route, context.now.0 - sent_at.0);
-        }
+        self.selector.record_answer(context.now.0, route);
     }
 
     pub(super) fn handle_verdicts(&mut self, context: &Context, from: NodeId, reply: &VerdictBatch) {
-        self.record_reply(context, from, reply.name);
+        self.record_reply(context, from);
         let last_revision = Some(reply.commit_revision);
         if let Some(sent) = self.awaited.remove(&reply.name) {
             self.retained.push(RetainedBody { sent, last_revision });
@@ -214,7 +197,7 @@ impl BodySender {
 
     /// The leader will never order that batch.
     pub(super) fn handle_refusal(&mut self, context: &Context, from: NodeId, name: BatchName) {
-        self.record_reply(context, from, name);
+        self.record_reply(context, from);
         if let Some(sent) = self.awaited.remove(&name) {
             self.byte_count -= sent.name.byte_count as usize;
         }
@@ -254,13 +237,12 @@ impl BodySender {
         if !is_active || self.selector.list_routes().count() == 1 {
             return;
         }
-        let policy = &mut self.selector.policy;
-        policy.margin_us = context.settings.slow_route_margin().as_micros() as u64;
-        policy.min_hedge_delay_us = context.get_min_hedge_delay().as_micros() as u64;
-        let now_us = context.now.0;
-        if self.selector.poll_switch(now_us, self.get_awaited_since().map(|time| time.0)).is_some() {
+        let min_hedge_delay_us = context.get_min_hedge_delay().as_micros() as u64;
+        self.selector.policy = RoutePolicy { min_hedge_delay_us, ..context.get_route_policy() };
+        let (now_us, oldest) =
+            (context.now.0, self.awaited.values().next().and_then(|sent| sent.routes.first()));
+        if self.selector.poll_switch(now_us, oldest.map(|(_, sent_at)| sent_at.0)).is_some() {
             context.count_event("proxy_carrier_switches");
-            self.answered_at = context.now;
         }
         // After a switch or a new map, the bodies in flight follow to the current route.
         let (current, hedge_route) = (self.selector.get_current(), self.selector.get_hedge_route());
@@ -286,7 +268,8 @@ impl BodySender {
     }
 
     fn is_inline_path_needed(&self, context: &Context) -> bool {
-        let silent_since = self.get_awaited_since().map(|time| time.max(self.probed_at));
+        let silent_since =
+            self.selector.get_silence_start_us().map(|start_us| Instant(start_us).max(self.probed_at));
         self.selector.get_current() == Some(Route::Inline)
             || silent_since.is_some_and(|time| context.now >= time + context.settings.stream_timeout() / 2)
     }

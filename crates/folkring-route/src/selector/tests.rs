@@ -2,7 +2,7 @@ use super::SwitchCause::{Failed, Return, Slow};
 use super::*;
 
 const POLICY: RoutePolicy =
-    RoutePolicy { margin_us: 2_000, min_hedge_delay_us: 20_000, probe_interval_us: 400_000 };
+    RoutePolicy { margin_us: 2_000, min_hedge_delay_us: 20_000, max_hedge_delay_us: 250_000 };
 const NEVER_MS: u64 = 1 << 40;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -28,24 +28,19 @@ impl Outcome {
 /// Sends a request every 5 ms for 200 s over three routes. `get_delay_ms` receives the time in ms, a route, whether it is
 /// current, and whether the message is a probe.
 fn run_sender(get_delay_ms: impl Fn(u64, usize, bool, bool) -> u64) -> Outcome {
-    let (mut selector, mut outcome) = (RouteSelector::new(POLICY), Outcome::default());
-    let (mut arrivals, mut awaited_since_us) = (std::collections::BTreeMap::<_, Vec<_>>::new(), 0);
+    let (mut selector, mut outcome) = (RouteSelector::new(POLICY, 0), Outcome::default());
+    let mut arrivals = std::collections::BTreeMap::<_, Vec<_>>::new();
     selector.set_routes(&[0, 1, 2]);
     for time_ms in 0..200_000 {
         let now_us = time_ms * 1_000;
         for (kind, route, sent_us) in arrivals.remove(&time_ms).unwrap_or_default() {
             match kind {
                 Kind::Probe => selector.record_probe_reply(now_us, route, sent_us, 0),
-                _ if Some(route) == selector.get_current() => {
-                    selector.hedger.record_wait(now_us - std::mem::replace(&mut awaited_since_us, now_us))
-                }
-                Kind::Hedge => selector.record_hedge_answer(now_us, route, now_us - sent_us),
-                Kind::Request => {}
+                Kind::Request | Kind::Hedge => selector.record_answer(now_us, route),
             }
         }
-        if let Some(switch) = selector.poll_switch(now_us, Some(awaited_since_us)) {
+        if let Some(switch) = selector.poll_switch(now_us, Some(0)) {
             outcome.switches.push((time_ms, switch));
-            awaited_since_us = now_us;
         }
         let current = selector.get_current().unwrap();
         let mut messages =
@@ -108,14 +103,14 @@ fn leaves_two_dead_routes_with_one_switch_and_returns() {
         },
     );
     assert_eq!(outcome.list_targets(), [(2, Failed), (0, Return)]);
-    assert!(outcome.switches[0].0 < 5_060 && outcome.switches[1].0 < 10_000, "{:?}", outcome.switches);
+    assert!(outcome.hedge_times_ms[0] < 5_030 && outcome.switches[1].0 < 10_000, "{:?}", outcome.switches);
 }
 
 #[test]
 fn leaves_a_route_that_answers_only_probes_and_returns_less_and_less_often() {
     let outcome = run_sender(|_, route, _, is_probe| if route == 0 && !is_probe { NEVER_MS } else { 3 });
     assert_eq!(outcome.switches[0].1.cause, Failed);
-    assert!(outcome.switches[0].0 < 500 && outcome.switches.len() < 50, "{:?}", outcome.switches);
+    assert!(outcome.switches[0].0 < 500 && outcome.switches.len() < 10, "{:?}", outcome.switches);
 }
 
 #[test]
@@ -134,7 +129,7 @@ fn leaves_a_slow_replacement_for_the_third_route() {
 
 #[test]
 fn keeps_a_replacement_until_the_preferred_route_changes() {
-    let mut selector = RouteSelector::new(POLICY);
+    let mut selector = RouteSelector::new(POLICY, 0);
     selector.set_routes(&[0, 1]);
     selector.leave_route(0, Failed);
     let current_routes = [[0, 2, 1], [3, 2, 1]].map(|routes| {
@@ -142,4 +137,19 @@ fn keeps_a_replacement_until_the_preferred_route_changes() {
         selector.get_current()
     });
     assert_eq!(current_routes, [Some(1), Some(3)]);
+}
+
+#[test]
+fn growing_delay_that_both_routes_report_causes_no_hedge() {
+    let mut selector = RouteSelector::new(POLICY, 0);
+    selector.set_routes(&[0, 1]);
+    selector.hedger.record_wait(1_000);
+    for now_us in (0..200_000).step_by(1_000) {
+        selector.poll_switch(now_us, Some(0));
+        for route in selector.poll_probes(now_us) {
+            selector.record_probe_reply(now_us, route, now_us, now_us);
+            selector.poll_switch(now_us, Some(0));
+            assert_eq!(selector.get_hedge_route(), None, "at {now_us} us");
+        }
+    }
 }

@@ -54,10 +54,9 @@ fn only_the_children_of_a_slow_relay_leave_it() {
             .count();
         let previous_count = get_counter(&run, "stream_slow_source_switches");
         delay_node(&mut run, relay);
-        // Later, the silence at the start of the delay can make a child use an alternate for a while.
-        run.measure_traffic(40 * MILLISECOND);
-        assert!(count_lagging_gateways(&mut run, MACHINE_DELAY / 2) >= child_count, "height {height}");
-        run.measure_traffic(4_260 * MILLISECOND);
+        run.measure_traffic(100 * MILLISECOND);
+        assert_eq!(count_lagging_gateways(&mut run, MACHINE_DELAY / 2), 0, "height {height}");
+        run.measure_traffic(4_200 * MILLISECOND);
         assert_eq!(count_lagging_gateways(&mut run, MACHINE_DELAY / 2), 0, "height {height}");
         assert_eq!(
             get_counter(&run, "stream_slow_source_switches") - previous_count,
@@ -76,7 +75,8 @@ fn gateways_leave_a_slow_proxy_and_return_after_it_recovers() {
     let count_requests =
         |run: &BudgetRun| run.simulation.cluster.get_process_counter(proxy, "proxy_validated_requests");
     delay_node(&mut run, proxy);
-    assert!((MACHINE_DELAY..SECOND).contains(&measure_max_latency(&mut run, 1_500 * MILLISECOND)));
+    assert!(measure_max_latency(&mut run, 1_500 * MILLISECOND) < SECOND);
+    assert!(get_counter(&run, "gateway_hedged_batches") > 0);
     let request_count = count_requests(&run);
     assert!(measure_max_latency(&mut run, 2 * SECOND) < MAX_NORMAL_LATENCY);
     assert_eq!(count_requests(&run), request_count);
@@ -86,7 +86,9 @@ fn gateways_leave_a_slow_proxy_and_return_after_it_recovers() {
     run.measure_traffic(2 * SECOND);
     assert!(count_requests(&run) > request_count + 100);
     for gateway in map.list_nodes(Role::Gateway) {
-        let switch_count = run.simulation.cluster.get_process_counter(gateway, "gateway_slow_path_switches");
+        let counts = ["gateway_slow_path_switches", "gateway_proxy_switches"]
+            .map(|name| run.simulation.cluster.get_process_counter(gateway, name));
+        let switch_count = counts[0] + counts[1];
         let max_count = u64::from(map.nodes[&gateway].request_targets[0] == proxy);
         // A feed gateway probes its proxy only during its few reads.
         let min_count = if map.list_write_gateways().contains(&gateway) { max_count } else { 0 };
