@@ -18,7 +18,6 @@ mod account;
 pub mod catch_up;
 mod controller;
 mod replica_lag;
-pub mod route;
 mod turn_delay;
 
 use std::collections::BTreeMap;

@@ -2,7 +2,8 @@
 //!
 //! While the preferred source is silent, the subscriber holds a second subscription, which rotates over the
 //! alternates, and drops it when the preferred source is current again. So the tree returns to its planned shape
-//! after every fault, a leader election included. A source that lags is replaced by the [`SourceMonitor`].
+//! after every fault, a leader election included. The [`SourceMonitor`] starts the second subscription early if a
+//! probe shows which alternate is better, and replaces a source that stays slow.
 
 mod fallback;
 mod fetch;
@@ -79,6 +80,8 @@ pub struct Subscriber {
     silent_links: Vec<Link>,
     source_monitor: SourceMonitor,
     alternate_index: usize,
+    /// The index in the sources of the alternate that the monitor has chosen, until its link ends.
+    hedge_index: Option<usize>,
     preferred_heard_at: Instant,
     /// When any relay last sent the committed log or a heartbeat.
     relay_heard_at: Instant,
@@ -121,8 +124,9 @@ impl Subscriber {
             tail: Tail::default(),
             links: [None, None],
             silent_links: Vec::new(),
-            source_monitor: SourceMonitor::default(),
+            source_monitor: SourceMonitor::new(context),
             alternate_index: 0,
+            hedge_index: None,
             preferred_heard_at: context.now,
             relay_heard_at: context.now,
             current_at: None,
@@ -154,7 +158,7 @@ impl Subscriber {
     }
 
     fn drop_links(&mut self) {
-        self.links = [None, None];
+        (self.links, self.hedge_index) = ([None, None], None);
         self.silent_links.clear();
     }
 
@@ -276,6 +280,7 @@ impl Subscriber {
             let message = SubscriberMessage::Unsubscribe { subscription_id };
             return context.send_message(from, Message::FromSubscriber(message));
         };
+        self.source_monitor.record_message(context, from);
         match message {
             PublisherMessage::Tail { terms, batches, .. } => {
                 if let Some(end) = self.position.filter(|_| self.tail.update_terms(terms)) {
@@ -355,7 +360,7 @@ impl Subscriber {
             is_source_behind && self.links[ALTERNATE].as_ref().is_some_and(|link| link.is_caught_up);
         if link_index == PREFERRED && !needs_alternate {
             self.preferred_heard_at = context.now;
-            self.links[ALTERNATE] = None;
+            (self.links[ALTERNATE], self.hedge_index) = (None, None);
             self.silent_links.clear();
         }
         // Further alternates that answer now would deliver the log twice.
@@ -397,14 +402,7 @@ impl Subscriber {
         if self.poll_stripes(context) {
             return;
         }
-        let position = self.position.filter(|_| matches!(self.links, [Some(_), None]));
-        let revision = position.map(|position| position.revision);
-        self.source_monitor.poll(
-            context,
-            self.leader.leader(),
-            self.slots.is_some() && !self.is_inner,
-            revision,
-        );
+        self.poll_source_monitor(context);
         self.poll_fetch(context);
         if self.fetch.is_some() {
             return;
@@ -414,6 +412,32 @@ impl Subscriber {
             self.maintain_links(context);
         }
         self.send_acknowledgements(context);
+    }
+
+    fn poll_source_monitor(&mut self, context: &mut Context) {
+        // A source also stops while the consumer leaves its batches in the queue.
+        let heard_at = match &self.links {
+            [Some(link), None] if !self.events.is_empty() && !self.is_inner => {
+                link.last_heard.map(|_| context.now)
+            }
+            [Some(link), None] => Some(link.last_heard.unwrap_or(link.subscribed_at)),
+            // The preferred source delivers, but the alternate is ahead. Comparisons decide which remains.
+            [Some(link), Some(alternate)] if link.last_heard > Some(alternate.subscribed_at) => {
+                Some(context.now)
+            }
+            _ => None,
+        };
+        let progress = self.position.map(|position| position.revision).zip(heard_at);
+        let last_index = self.get_index() + self.tail.batches().len() as u64;
+        self.expected.take_if(|&mut (index, _)| index <= last_index);
+        let is_entry_missing = self.links[ALTERNATE].is_none()
+            && self.expected.is_some_and(|(_, time)| context.is_due(time + context.get_min_hedge_delay()));
+        let (leader, is_sliced) = (self.leader.leader(), self.slots.is_some() && !self.is_inner);
+        if let Some(index) = self.source_monitor.poll(context, leader, is_sliced, progress, is_entry_missing)
+        {
+            context.count_event("stream_hedged_subscriptions");
+            self.hedge_index = Some(index);
+        }
     }
 
     fn maintain_links(&mut self, context: &mut Context) {
@@ -440,6 +464,7 @@ impl Subscriber {
                 self.silent_links.retain(|other| other.source != link.source);
                 self.silent_links.push(link);
                 self.alternate_index += usize::from(link_index == ALTERNATE);
+                self.hedge_index.take_if(|_| link_index == ALTERNATE);
             }
         }
         // This outlasts a takeover, during which no other source has anything to send either.
@@ -450,7 +475,11 @@ impl Subscriber {
         let is_leader_silent =
             if preferred == LogSource::Leader { is_preferred_silent } else { are_all_silent };
         self.ensure_link(context, PREFERRED, preferred, is_leader_silent);
-        if is_preferred_silent && sources.len() > 1 {
+        if let Some(&standby) =
+            self.hedge_index.filter(|&index| index != preferred_index).and_then(|index| sources.get(index))
+        {
+            self.ensure_link(context, ALTERNATE, standby, are_all_silent);
+        } else if is_preferred_silent && sources.len() > 1 {
             let fallback = self.select_fallback_source(context).filter(|_| source_override.is_none());
             let offset = 1 + self.alternate_index % (sources.len() - usize::from(fallback.is_none()));
             if let Some(fallback) = fallback.filter(|_| offset == sources.len()) {
