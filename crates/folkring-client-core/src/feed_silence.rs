@@ -4,8 +4,7 @@
 //! previous one had changes, because a gateway then announces the start of idleness, or if the client's own
 //! writes have committed beyond the feed's position.
 
-use crate::writes::SILENCE_TIMEOUT_US;
-
+const SILENCE_TIMEOUT_US: u64 = 250_000;
 const HEARTBEAT_INTERVAL_US: u64 = 1_000_000;
 /// Call [`SilenceMonitor::poll_silence`] this often while waiting for a frame.
 pub const CHECK_INTERVAL_US: u64 = 50_000;

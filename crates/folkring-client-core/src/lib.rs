@@ -6,6 +6,7 @@ mod delivery_times;
 pub mod download;
 pub mod feed_delay;
 pub mod feed_silence;
+mod in_flight;
 pub mod pacing;
 pub mod retry;
 pub mod selection;

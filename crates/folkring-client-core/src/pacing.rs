@@ -4,12 +4,7 @@
 //! Each message carries its send time on the client's clock. The gateway adds the time for which the message waited
 //! for the tick and returns the sum: the latest time at which the message could have been sent. No clocks are
 //! compared. With a tick of 5 ms and a deadline of 103 ms, the client sends shortly before 108 ms, 113 ms and so on.
-//!
-//! Without that feedback, the interval between messages is a fraction of the commit latency.
 
-/// A commit takes about this many ticks.
-const INTERVALS_PER_COMMIT_LATENCY: u64 = 6;
-const MAX_FALLBACK_INTERVAL_US: u64 = 6_000;
 /// A longer tick in a gateway's feedback is treated as this one.
 const MAX_TICK_US: u64 = 50_000;
 /// A message leaves this long before its deadline, plus `DEVIATIONS_PER_MARGIN` mean deviations of the deadline.
@@ -52,8 +47,7 @@ impl SendPacer {
 
     /// Returns the send time of a write that is submitted at `now_us` while others are in flight. An interval below
     /// `timer_resolution_us` is not applied, because the timer would add more latency than the interval itself.
-    pub fn get_send_time_us(&self, now_us: u64, commit_latency_us: u64, timer_resolution_us: u64) -> u64 {
-        let fallback_us = (commit_latency_us / INTERVALS_PER_COMMIT_LATENCY).min(MAX_FALLBACK_INTERVAL_US);
+    pub fn get_send_time_us(&self, now_us: u64, timer_resolution_us: u64) -> u64 {
         match self.tick {
             Some(Tick { length_us, deadline_us, deviation_us }) if length_us > timer_resolution_us => {
                 let margin_us = (MIN_MARGIN_US + DEVIATIONS_PER_MARGIN * deviation_us).min(length_us / 2);
@@ -61,7 +55,6 @@ impl SendPacer {
                 earliest_us
                     + (deadline_us - (margin_us + earliest_us) as i64).rem_euclid(length_us as i64) as u64
             }
-            None if fallback_us > timer_resolution_us => now_us.max(self.last_send_us + fallback_us),
             _ => now_us,
         }
     }
@@ -79,7 +72,7 @@ mod tests {
         const CLOCK_OFFSET_US: u64 = 987_654_321;
         let (mut pacer, mut random, mut now_us) = (SendPacer::default(), SmallRng::seed_from_u64(1), 0);
         let send_message = |_| {
-            now_us = pacer.get_send_time_us(now_us + 1, 0, 1_000);
+            now_us = pacer.get_send_time_us(now_us + 1, 1_000);
             pacer.record_send(now_us);
             let arrival_us = now_us + CLOCK_OFFSET_US + random.random_range(0..=max_jitter_us);
             let wait_us = tick_us - arrival_us % tick_us;
@@ -104,13 +97,6 @@ mod tests {
     fn gateway_without_a_tick_gets_writes_at_once() {
         let mut pacer = SendPacer::default();
         pacer.handle_feedback(0, 0);
-        assert_eq!(pacer.get_send_time_us(7, 30_000, 1_000), 7);
-    }
-
-    #[test]
-    fn interval_without_feedback_follows_the_commit_latency() {
-        let send_times_us = [3_000, 24_000, 900_000]
-            .map(|commit_latency_us| SendPacer::default().get_send_time_us(7, commit_latency_us, 1_000));
-        assert_eq!(send_times_us, [7, 4_000, MAX_FALLBACK_INTERVAL_US]);
+        assert_eq!(pacer.get_send_time_us(7, 1_000), 7);
     }
 }

@@ -78,9 +78,9 @@ impl RetryState {
         self.has_unknown_attempt
     }
 
-    /// Records that an attempt was sent again before it had a result, so that its first copy may still commit.
-    pub fn record_retransmission(&mut self) {
-        self.has_unknown_attempt = true;
+    /// Records how one copy of an attempt ended while another continues. A copy that is abandoned is `Unknown`.
+    pub fn record_failure(&mut self, failure: AttemptFailure) {
+        self.has_unknown_attempt |= matches!(failure, AttemptFailure::Unknown | AttemptFailure::IdExpired);
     }
 
     /// `random` is any uniformly distributed value; it determines the jitter.
@@ -91,7 +91,7 @@ impl RetryState {
         now_us: u64,
         random: u64,
     ) -> RetryDecision {
-        self.has_unknown_attempt |= matches!(failure, AttemptFailure::Unknown | AttemptFailure::IdExpired);
+        self.record_failure(failure);
         let backoff_us = policy
             .initial_backoff_us
             .saturating_mul(1 << self.failure_count.min(32))

@@ -1,29 +1,25 @@
 //! Decides when and where each write of one client is sent, and when it is sent again. Does no I/O and reads no
 //! clock, so the client library and the simulator drive the same code.
 //!
-//! A gateway is *silent* if a write has waited for [`SILENCE_TIMEOUT_US`] while no other write committed or failed.
-//! The client then leaves it and retransmits the writes in flight, without waiting for their attempts to time out.
-//! The whole cluster may be stalled instead, so each departure doubles the timeout until a write commits at its first
-//! attempt.
+//! The writes in flight at a late gateway are *hedged* by the rule of [`folkring_route`]: a copy with the same id goes to
+//! the standby. The first verdict counts, because the cluster gives one id and body only one. A failure of one copy counts
+//! only when the other has failed too.
 //!
-//! On a slow link a write waits behind the earlier ones of its stream, and a copy would only lengthen that queue. So both
-//! timeouts restart whenever the stream delivers results, until it delivers one for a write that was sent later.
+//! On a slow link a write waits behind the earlier ones of its stream, and a copy would only lengthen that queue. So the
+//! wait restarts whenever the stream delivers results, until it delivers one for a write that was sent later.
 //! The time by which this prolongs an attempt does not count toward the request timeout.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
+use folkring_route::SwitchCause;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use rustc_hash::FxHashMap;
 
-use crate::delivery_times::DeliveryTimes;
+use crate::in_flight::{PendingWrite, PendingWrites, Stream, find_transmission, get_sequence};
 use crate::pacing::SendPacer;
-use crate::retry::{AttemptFailure, RetryDecision, RetryPolicy, RetryState};
-use crate::selection::{GatewaySelector, StandbyStream};
+use crate::retry::{AttemptFailure, RetryDecision, RetryPolicy};
+use crate::selection::GatewaySelector;
 
-pub const SILENCE_TIMEOUT_US: u64 = 250_000;
-/// For a distant client or an overloaded cluster, the silence timeout is this multiple of the commit latency.
-const LATENCIES_PER_SILENCE_TIMEOUT: u64 = 3;
 /// Timeouts are checked this often while a write is in flight.
 const CHECK_INTERVAL_US: u64 = 25_000;
 /// [`Route::Alternate`] gets at most one batch in this time. In an overload every tick has retries, and a second message
@@ -31,8 +27,6 @@ const CHECK_INTERVAL_US: u64 = 25_000;
 const ALTERNATE_INTERVAL_US: u64 = 40_000;
 /// A write that has failed this often tries a third gateway, because one partition can cut off the first two.
 const STANDBY_REPLACEMENT_FAILURE_COUNT: u32 = 4;
-/// A tag is the write's sequence number followed by this many bits of its transmission count.
-const TRANSMISSION_BITS: u32 = 16;
 
 /// Where a write is sent next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,52 +42,8 @@ pub enum Route {
 pub struct FinishedWrite<W> {
     pub payload: W,
     pub started_us: u64,
-    /// The time of the last transmission.
+    /// The time of the transmission that had the result.
     pub sent_us: u64,
-}
-
-struct PendingWrite<W> {
-    payload: W,
-    retry: RetryState,
-    transmission_count: u16,
-    /// The gateway of the transmission in flight.
-    gateway: Option<usize>,
-    sent_us: u64,
-    /// When the attempt times out at the earliest. A retransmission keeps it. `None` between attempts.
-    deadline_us: Option<u64>,
-    /// Is added to the request timeout.
-    timeout_extension_us: u64,
-}
-
-impl<W> PendingWrite<W> {
-    fn has_timed_out(&self, deliveries: &DeliveryTimes, policy: &RetryPolicy, now_us: u64) -> bool {
-        self.deadline_us <= Some(now_us)
-            && (deliveries.get_progress_us(self.sent_us))
-                .is_none_or(|progress_us| progress_us + policy.attempt_timeout_us <= now_us)
-    }
-
-    /// Call it once when a transmission ends, with the `deliveries` of its stream.
-    fn extend_request_timeout(&mut self, deliveries: &DeliveryTimes) {
-        if let Some((progress_us, deadline_us)) =
-            deliveries.get_progress_us(self.sent_us).zip(self.deadline_us)
-        {
-            self.timeout_extension_us += progress_us.saturating_sub(deadline_us.max(self.sent_us));
-        }
-    }
-}
-
-#[derive(Default)]
-struct Stream {
-    gateway: usize,
-    is_open: bool,
-    /// In the order of transmission. Tags that are no longer in flight are removed only from the front.
-    tags: VecDeque<u64>,
-    in_flight_count: usize,
-    last_send_us: u64,
-    last_progress_us: u64,
-    /// The send time of the latest batch that gave a latency sample.
-    sampled_send_us: Option<u64>,
-    deliveries: DeliveryTimes,
 }
 
 /// Holds the writes, of type `W`, that have no final result.
@@ -101,7 +51,7 @@ struct Stream {
 /// After every input, and at [`Self::get_deadline_us`]:
 ///
 /// 1. Call [`Self::poll_timeouts`], and pass each tag that it returns to [`Self::handle_failure`].
-/// 2. Send each batch that [`Self::poll_batch`] returns.
+/// 2. Send each batch that [`Self::poll_batch`] returns, and a probe to each gateway that [`Self::poll_probes`] returns.
 /// 3. Open and close streams to match [`Self::list_streams`], and report them with [`Self::handle_open`] and
 ///    [`Self::handle_close`].
 pub struct WriteScheduler<W> {
@@ -111,7 +61,7 @@ pub struct WriteScheduler<W> {
     /// A batch of this size is sent without pacing.
     max_batch_write_count: usize,
     timer_resolution_us: u64,
-    pending: FxHashMap<u64, PendingWrite<W>>,
+    pending: PendingWrites<W>,
     next_sequence: u64,
     /// Sequence numbers by [`Route`].
     unsent: [Vec<u64>; 2],
@@ -123,8 +73,7 @@ pub struct WriteScheduler<W> {
     streams: Vec<Stream>,
     next_check_us: u64,
     last_verdict_us: u64,
-    /// Departures from a silent gateway since the last commit of a first attempt.
-    silence_count: u32,
+    hedge_count: u64,
     random: SmallRng,
 }
 
@@ -151,7 +100,7 @@ impl<W> WriteScheduler<W> {
             policy,
             max_batch_write_count,
             timer_resolution_us,
-            pending: FxHashMap::default(),
+            pending: PendingWrites::default(),
             next_sequence: 0,
             unsent: Default::default(),
             send_time_us: None,
@@ -160,13 +109,18 @@ impl<W> WriteScheduler<W> {
             streams: Vec::new(),
             next_check_us: 0,
             last_verdict_us: 0,
-            silence_count: 0,
+            hedge_count: 0,
             random: SmallRng::seed_from_u64(seed),
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty()
+    }
+
+    /// The number of copies that went to a standby.
+    pub fn hedge_count(&self) -> u64 {
+        self.hedge_count
     }
 
     /// Whether writes are waiting for their send time.
@@ -181,32 +135,25 @@ impl<W> WriteScheduler<W> {
 
     /// Returns `None` once the write has finished.
     pub fn get_payload(&self, tag: u64) -> Option<&W> {
-        self.pending.get(&(tag >> TRANSMISSION_BITS)).map(|write| &write.payload)
+        self.pending.get(&get_sequence(tag)).map(|write| &write.payload)
     }
 
     pub fn get_payload_mut(&mut self, tag: u64) -> Option<&mut W> {
-        self.pending.get_mut(&(tag >> TRANSMISSION_BITS)).map(|write| &mut write.payload)
+        self.pending.get_mut(&get_sequence(tag)).map(|write| &mut write.payload)
     }
 
     pub fn get_deadline_us(&self) -> Option<u64> {
         let backoff_end_us = self.backoffs.first_key_value().map(|(&(end_us, _), _)| end_us);
         let check_us = self.has_write_in_flight().then_some(self.next_check_us);
-        [self.send_time_us, backoff_end_us, check_us].into_iter().flatten().min()
+        let routes = &self.selector.routes;
+        let route_us = routes.get_deadline_us().filter(|_| check_us.is_some() || routes.is_late());
+        [self.send_time_us, backoff_end_us, check_us, route_us].into_iter().flatten().min()
     }
 
     pub fn submit_write(&mut self, payload: W, route: Route, now_us: u64) {
-        let (sequence, retry) = (self.next_sequence, RetryState::new(now_us));
-        let write = PendingWrite {
-            payload,
-            retry,
-            transmission_count: 0,
-            gateway: None,
-            sent_us: 0,
-            deadline_us: None,
-            timeout_extension_us: 0,
-        };
+        let sequence = self.next_sequence;
         self.next_sequence += 1;
-        self.pending.insert(sequence, write);
+        self.pending.insert(sequence, PendingWrite::new(payload, now_us));
         self.queue_write(sequence, route, now_us);
     }
 
@@ -216,19 +163,16 @@ impl<W> WriteScheduler<W> {
             let ((_, sequence), route) = backoff.remove_entry();
             self.queue_write(sequence, route, now_us);
         }
+        self.poll_switch(now_us);
         let mut timeouts = Vec::new();
         if now_us < self.next_check_us {
             return timeouts;
-        }
-        // After a pause of the client itself, the results may be waiting in its sockets.
-        if now_us > self.next_check_us + SILENCE_TIMEOUT_US / 2 {
-            self.streams.iter_mut().for_each(|stream| stream.last_progress_us = now_us);
         }
         self.next_check_us = now_us + CHECK_INTERVAL_US;
         (0..self.streams.len()).for_each(|index| self.check_stream(index, now_us, &mut timeouts));
         // A stream stays for the late verdicts of the writes that were retransmitted.
         self.streams.retain(|stream| {
-            [self.selector.active(), self.selector.standby()].contains(&stream.gateway)
+            self.selector.routes.list_routes().any(|gateway| gateway == stream.gateway)
                 || stream.in_flight_count > 0
                 || now_us < stream.last_send_us + self.policy.attempt_timeout_us
         });
@@ -236,40 +180,22 @@ impl<W> WriteScheduler<W> {
     }
 
     pub fn poll_batch(&mut self, now_us: u64) -> Option<Batch> {
-        let send_time_us = self.send_time_us.filter(|&time_us| time_us <= now_us)?;
-        let Some(route) = [Route::Usual, Route::Alternate]
-            .into_iter()
-            .find(|&route| !self.unsent[route as usize].is_empty())
-        else {
-            self.pacer.record_send(now_us);
-            self.send_time_us = None;
-            return None;
-        };
-        let gateway = match route {
-            Route::Usual => self.select_gateway(now_us),
-            Route::Alternate => {
-                self.next_alternate_us = now_us + ALTERNATE_INTERVAL_US;
-                self.selector.select_alternate(now_us)
-            }
-        };
-        // With the capacity of an earlier burst, every access to `pending` would miss the CPU's cache.
-        if self.pending.capacity() > 8 * self.pending.len().max(16) {
-            self.pending.shrink_to(2 * self.pending.len().max(16));
+        self.poll_planned_batch(now_us).or_else(|| self.poll_hedges(now_us))
+    }
+
+    /// Returns the gateways that need a probe with the send time `now_us`. An idle client sends none.
+    pub fn poll_probes(&mut self, now_us: u64) -> Vec<usize> {
+        if !self.has_write_in_flight() {
+            return Vec::new();
         }
-        let mut tags = std::mem::take(&mut self.unsent[route as usize]);
-        // A late verdict may have finished a write while it was queued.
-        tags.retain_mut(|tag| {
-            let Some(write) = self.pending.get_mut(tag) else { return false };
-            write.transmission_count = write.transmission_count.wrapping_add(1);
-            (write.gateway, write.sent_us) = (Some(gateway), now_us);
-            write.deadline_us.get_or_insert(now_us + self.policy.attempt_timeout_us);
-            *tag = *tag << TRANSMISSION_BITS | u64::from(write.transmission_count);
-            true
-        });
-        let stream = self.get_or_add_stream(gateway);
-        stream.tags.extend(&tags);
-        (stream.in_flight_count, stream.last_send_us) = (stream.in_flight_count + tags.len(), now_us);
-        Some(Batch { gateway, send_time_us, tags })
+        let gateways = self.selector.poll_probes(now_us);
+        gateways.iter().for_each(|&gateway| _ = self.get_or_add_stream(gateway));
+        gateways
+    }
+
+    /// `delay_us` is what `gateway` reports about itself.
+    pub fn handle_probe_reply(&mut self, gateway: usize, sent_us: u64, delay_us: u64, now_us: u64) {
+        self.selector.record_probe_reply(gateway, sent_us, delay_us, now_us);
     }
 
     /// Reports that `gateway` has accepted its stream.
@@ -283,10 +209,10 @@ impl<W> WriteScheduler<W> {
         let mut tags = Vec::new();
         for stream in self.streams.extract_if(.., |stream| stream.gateway == gateway) {
             for tag in stream.tags {
-                if is_in_flight(&self.pending, tag)
-                    && let Some(write) = self.pending.get_mut(&(tag >> TRANSMISSION_BITS))
+                if let Some(write) = self.pending.get_mut(&get_sequence(tag))
+                    && let Some(transmission) = write.find_transmission(tag)
                 {
-                    write.extend_request_timeout(&stream.deliveries);
+                    write.extend_request_timeout(transmission.sent_us, &stream.deliveries);
                     tags.push(tag);
                 }
             }
@@ -307,32 +233,24 @@ impl<W> WriteScheduler<W> {
         is_commit: bool,
         now_us: u64,
     ) -> Option<FinishedWrite<W>> {
-        let write = self.pending.remove(&(tag >> TRANSMISSION_BITS));
-        let last_transmission = write.as_ref().filter(|write| write.transmission_count == tag as u16);
-        self.record_delivery(gateway, last_transmission.map(|write| write.sent_us), now_us);
+        let write = self.pending.remove(&get_sequence(tag));
+        let transmission = write.as_ref().and_then(|write| write.find_transmission(tag));
+        self.record_delivery(gateway, transmission.map(|transmission| transmission.sent_us), now_us);
+        // A gateway that is cut off from its cluster still rejects stale proposals, so a rejection beats only silence.
+        if is_commit || (write.is_some() && self.is_active_gateway_silent()) {
+            self.selector.routes.record_answer(now_us, gateway);
+        }
         let write = write?;
         self.last_verdict_us = now_us;
-        if let Some(stream) = write.gateway.and_then(|gateway| self.find_stream(gateway)) {
-            stream.in_flight_count -= 1;
-        }
-        if is_commit {
-            // The stored result of a repeated id returns faster than a commit.
-            let sample =
-                (!write.retry.has_unknown_attempt()).then(|| (write.sent_us, now_us - write.sent_us));
-            // Without a sample, the timeout that caused the retransmission would be too short again.
-            if sample.is_some() {
-                self.silence_count = 0;
-            }
-            self.record_progress(gateway, sample, now_us);
-        }
+        write.list_transmissions().for_each(|transmission| self.end_transmission(transmission.gateway));
         Some(FinishedWrite {
             started_us: write.retry.started_us(),
-            sent_us: write.sent_us,
+            sent_us: transmission.map_or(write.sent_us, |transmission| transmission.sent_us),
             payload: write.payload,
         })
     }
 
-    /// A failure counts only for the transmission in flight. Returns the write if it is not retried, with
+    /// A failure counts only for a transmission in flight. Returns the write if it is not retried, with
     /// [`RetryDecision::ReportRefused`] or [`RetryDecision::ReportUnknown`].
     pub fn handle_failure(
         &mut self,
@@ -340,15 +258,23 @@ impl<W> WriteScheduler<W> {
         failure: AttemptFailure,
         now_us: u64,
     ) -> Option<(FinishedWrite<W>, RetryDecision)> {
-        let (sequence, is_current) = (tag >> TRANSMISSION_BITS, is_in_flight(&self.pending, tag));
-        let write = self.pending.get_mut(&sequence).filter(|_| is_current)?;
-        let (gateway, sent_us) = (write.gateway.take()?, write.sent_us);
+        let (sequence, (write, transmission)) = (get_sequence(tag), find_transmission(&self.pending, tag)?);
+        let (gateway, sent_us) = (transmission.gateway, transmission.sent_us);
+        if write.deadline_us > Some(now_us) && gateway == self.selector.active() {
+            self.selector.routes.record_answer(now_us, gateway);
+        }
+        self.end_transmission(gateway);
+        let write = self.pending.get_mut(&sequence)?;
+        if write.remove_transmission(tag) {
+            write.retry.record_failure(failure);
+            return None;
+        }
         // During an outage the stream delivers only `REFUSED` and `UNKNOWN`, which must not extend the timeout repeatedly.
         if let Some(stream) = self.streams.iter().find(|stream| stream.gateway == gateway)
             && (write.retry.failure_count() == 0
-                || write.has_timed_out(&stream.deliveries, &self.policy, now_us))
+                || write.has_timed_out(sent_us, &stream.deliveries, &self.policy, now_us))
         {
-            write.extend_request_timeout(&stream.deliveries);
+            write.extend_request_timeout(sent_us, &stream.deliveries);
         }
         // A large batch takes long at its subject's rate, so it times out only when no other write gets through.
         let is_throttled = matches!(failure, AttemptFailure::Throttled { .. });
@@ -356,7 +282,7 @@ impl<W> WriteScheduler<W> {
             let progress_us = self.last_verdict_us.saturating_sub(write.retry.started_us());
             write.timeout_extension_us = write.timeout_extension_us.max(progress_us);
         }
-        let has_timed_out = write.deadline_us.take() <= Some(now_us);
+        write.deadline_us = None;
         let request_timeout_us = self.policy.request_timeout_us.saturating_add(write.timeout_extension_us);
         let policy = RetryPolicy { request_timeout_us, ..self.policy };
         let decision = write.retry.handle_failure(&policy, failure, now_us, self.random.random());
@@ -364,13 +290,6 @@ impl<W> WriteScheduler<W> {
             && gateway == self.selector.standby()
         {
             self.selector.handle_failure(gateway, now_us);
-        }
-        if let Some(stream) = self.find_stream(gateway) {
-            stream.in_flight_count -= 1;
-        }
-        if !has_timed_out && matches!(failure, AttemptFailure::Refused | AttemptFailure::Unknown) {
-            // A failure counts as a slow commit, so that a trial moves the client to a gateway with capacity.
-            self.record_progress(gateway, Some((sent_us, SILENCE_TIMEOUT_US)), now_us);
         }
         if let RetryDecision::RetryAt(retry_us) = decision {
             let route = if gateway == self.selector.active() && !is_throttled {
@@ -383,13 +302,16 @@ impl<W> WriteScheduler<W> {
         }
         let write = self.pending.remove(&sequence)?;
         Some((
-            FinishedWrite {
-                started_us: write.retry.started_us(),
-                sent_us: write.sent_us,
-                payload: write.payload,
-            },
+            FinishedWrite { started_us: write.retry.started_us(), sent_us, payload: write.payload },
             decision,
         ))
+    }
+
+    fn is_active_gateway_silent(&self) -> bool {
+        let Some(start_us) = self.selector.routes.get_silence_start_us() else { return false };
+        self.streams
+            .iter()
+            .any(|stream| stream.gateway == self.selector.active() && stream.last_delivery_us <= start_us)
     }
 
     fn has_write_in_flight(&self) -> bool {
@@ -406,80 +328,135 @@ impl<W> WriteScheduler<W> {
         if is_lone_write || self.unsent[route as usize].len() >= self.max_batch_write_count {
             self.send_time_us = Some(now_us);
         } else if self.send_time_us.is_none() {
-            let latency_us = self.selector.get_recent_latency_us();
-            self.send_time_us =
-                Some(self.pacer.get_send_time_us(now_us, latency_us, self.timer_resolution_us));
+            self.send_time_us = Some(self.pacer.get_send_time_us(now_us, self.timer_resolution_us));
+        }
+    }
+
+    fn poll_planned_batch(&mut self, now_us: u64) -> Option<Batch> {
+        let send_time_us = self.send_time_us.filter(|&time_us| time_us <= now_us)?;
+        let Some(route) = [Route::Usual, Route::Alternate]
+            .into_iter()
+            .find(|&route| !self.unsent[route as usize].is_empty())
+        else {
+            self.pacer.record_send(now_us);
+            self.send_time_us = None;
+            // The first write in flight has a deadline at which it is late.
+            self.poll_switch(now_us);
+            return self.poll_planned_batch(now_us);
+        };
+        let gateway = match route {
+            Route::Usual => self.select_gateway(now_us),
+            Route::Alternate => {
+                self.next_alternate_us = now_us + ALTERNATE_INTERVAL_US;
+                self.selector.select_alternate(now_us)
+            }
+        };
+        // With the capacity of an earlier burst, every access to `pending` would miss the CPU's cache.
+        if self.pending.capacity() > 8 * self.pending.len().max(16) {
+            self.pending.shrink_to(2 * self.pending.len().max(16));
+        }
+        let mut tags = std::mem::take(&mut self.unsent[route as usize]);
+        // A late verdict may have finished a write while it was queued.
+        tags.retain_mut(|tag| {
+            let Some(write) = self.pending.get_mut(tag) else { return false };
+            write.deadline_us.get_or_insert(now_us + self.policy.attempt_timeout_us);
+            *tag = write.add_transmission(*tag, gateway, now_us).expect("a queued write is not in flight");
+            true
+        });
+        self.selector.routes.hedger.record_request();
+        self.get_or_add_stream(gateway).add_tags(&tags, now_us);
+        Some(Batch { gateway, send_time_us, tags })
+    }
+
+    /// Copies the batches in flight at a late gateway, oldest first, as far as the budget allows.
+    fn poll_hedges(&mut self, now_us: u64) -> Option<Batch> {
+        let (gateway, active) = (self.selector.routes.get_hedge_route()?, self.selector.active());
+        let stream = self.streams.iter_mut().find(|stream| stream.gateway == active)?;
+        let (mut tags, mut batch_sent_us) = (Vec::new(), None);
+        while let Some(&tag) = stream.tags.get(stream.hedged_count) {
+            if let Some(write) = self.pending.get_mut(&get_sequence(tag))
+                && let Some(transmission) = write.find_transmission(tag)
+            {
+                let is_next_batch = batch_sent_us.replace(transmission.sent_us) != Some(transmission.sent_us);
+                if is_next_batch && !self.selector.routes.hedger.try_hedge(now_us) {
+                    break;
+                }
+                tags.extend(write.add_transmission(get_sequence(tag), gateway, now_us));
+            }
+            stream.hedged_count += 1;
+        }
+        if tags.is_empty() {
+            return None;
+        }
+        self.hedge_count += tags.len() as u64;
+        self.get_or_add_stream(gateway).add_tags(&tags, now_us);
+        Some(Batch { gateway, send_time_us: now_us, tags })
+    }
+
+    fn poll_switch(&mut self, now_us: u64) {
+        let active = self.selector.active();
+        let stream = self.streams.iter_mut().find(|stream| stream.gateway == active);
+        let awaited_since_us = stream.and_then(|stream| {
+            let sent_us = stream.remove_finished_tags(&self.pending, now_us)?;
+            Some(stream.deliveries.get_progress_us(sent_us).unwrap_or(sent_us))
+        });
+        if let Some(switch) = self.selector.poll_switch(now_us, awaited_since_us)
+            && switch.cause == SwitchCause::Failed
+        {
+            self.retransmit_writes(switch.from, now_us);
+        }
+    }
+
+    /// Sends the writes in flight at `gateway` again, unless they have a copy elsewhere.
+    fn retransmit_writes(&mut self, gateway: usize, now_us: u64) {
+        let Some(stream) = self.streams.iter_mut().find(|stream| stream.gateway == gateway) else { return };
+        for &tag in &stream.tags {
+            let Some(write) = self.pending.get_mut(&get_sequence(tag)) else { continue };
+            let Some(transmission) = write.find_transmission(tag) else { continue };
+            write.extend_request_timeout(transmission.sent_us, &stream.deliveries);
+            write.retry.record_failure(AttemptFailure::Unknown);
+            stream.in_flight_count -= 1;
+            if !write.remove_transmission(tag) {
+                self.unsent[Route::Usual as usize].push(get_sequence(tag));
+                self.send_time_us = Some(now_us);
+            }
         }
     }
 
     fn select_gateway(&mut self, now_us: u64) -> usize {
-        let standby_stream = match self.find_stream(self.selector.standby()) {
-            Some(Stream { is_open: true, in_flight_count: 0, .. }) => StandbyStream::Idle,
-            Some(Stream { is_open: true, .. }) => StandbyStream::Busy,
-            _ => StandbyStream::NotOpen,
-        };
-        let gateway = self.selector.select_gateway(standby_stream, now_us);
-        if self.selector.is_in_trial() {
-            self.get_or_add_stream(self.selector.standby());
+        if self.selector.get_reassignment().is_some_and(|gateway| self.get_or_add_stream(gateway).is_open) {
+            self.selector.complete_reassignment();
         }
         // A bulk writer can exceed one gateway's capacity, and its messages are full on any number of streams.
-        let (alternate, limit) = (self.selector.select_alternate(now_us), 2 * self.max_batch_write_count);
-        let [count, alternate_count] = [gateway, alternate]
+        let (active, standby) = (self.selector.active(), self.selector.select_alternate(now_us));
+        let [count, standby_count] = [active, standby]
             .map(|gateway| self.find_stream(gateway).map_or(0, |stream| stream.in_flight_count));
-        if count >= limit && alternate_count < count { alternate } else { gateway }
+        if count >= 2 * self.max_batch_write_count && standby_count < count { standby } else { active }
     }
 
     fn check_stream(&mut self, index: usize, now_us: u64, timeouts: &mut Vec<(usize, u64)>) {
-        let (stream, pending) = (&mut self.streams[index], &mut self.pending);
-        while stream.tags.pop_front_if(|tag| !is_in_flight(pending, *tag)).is_some() {}
-        let oldest = stream.tags.front().map(|tag| &pending[&(tag >> TRANSMISSION_BITS)]);
-        stream.deliveries.remove_older_deliveries(oldest.map_or(now_us, |oldest| oldest.sent_us));
-        let Some(oldest) = oldest else { return };
-        let has_timed_out =
-            |write: &PendingWrite<W>| write.has_timed_out(&stream.deliveries, &self.policy, now_us);
-        let progress_us = stream.deliveries.get_progress_us(oldest.sent_us).unwrap_or(oldest.sent_us);
-        let silence_us = now_us - progress_us.max(stream.last_progress_us);
-        let latency_us = self.selector.get_recent_latency_us();
-        let timeout_us =
-            SILENCE_TIMEOUT_US.max(LATENCIES_PER_SILENCE_TIMEOUT * latency_us) << self.silence_count.min(16);
-        let is_silent = silence_us >= timeout_us.min(self.policy.attempt_timeout_us);
-        if !is_silent && !has_timed_out(oldest) {
-            return;
+        self.streams[index].remove_finished_tags(&self.pending, now_us);
+        let stream = &self.streams[index];
+        let has_timed_out = |tag: &&u64| {
+            find_transmission(&self.pending, **tag).is_some_and(|(write, transmission)| {
+                write.has_timed_out(transmission.sent_us, &stream.deliveries, &self.policy, now_us)
+            })
+        };
+        if stream.tags.front().as_ref().is_some_and(has_timed_out) {
+            timeouts.extend(stream.tags.iter().filter(has_timed_out).map(|&tag| (stream.gateway, tag)));
         }
-        if is_silent {
-            self.silence_count += 1;
-            self.selector.handle_failure(stream.gateway, now_us);
-            stream.last_progress_us = now_us;
-        }
-        let can_retransmit = is_silent && self.selector.active() != stream.gateway;
-        for &tag in &stream.tags {
-            let (sequence, is_current) = (tag >> TRANSMISSION_BITS, is_in_flight(pending, tag));
-            let Some(write) = pending.get_mut(&sequence).filter(|_| is_current) else { continue };
-            if has_timed_out(write) {
-                timeouts.push((stream.gateway, tag));
-            } else if can_retransmit {
-                write.extend_request_timeout(&stream.deliveries);
-                write.retry.record_retransmission();
-                (write.gateway, stream.in_flight_count) = (None, stream.in_flight_count - 1);
-                self.unsent[Route::Usual as usize].push(sequence);
-                self.send_time_us = Some(now_us);
-            }
+    }
+
+    fn end_transmission(&mut self, gateway: usize) {
+        if let Some(stream) = self.find_stream(gateway) {
+            stream.in_flight_count -= 1;
         }
     }
 
     fn record_delivery(&mut self, gateway: usize, sent_us: Option<u64>, now_us: u64) {
         if let Some(stream) = self.find_stream(gateway) {
             stream.deliveries.record_delivery(sent_us, now_us);
-        }
-    }
-
-    /// `sample` is a write's send time and latency. Only the first of each batch counts.
-    fn record_progress(&mut self, gateway: usize, sample: Option<(u64, u64)>, now_us: u64) {
-        let Some(stream) = self.find_stream(gateway) else { return };
-        stream.last_progress_us = now_us;
-        if let Some((sent_us, latency_us)) = sample.filter(|sample| Some(sample.0) > stream.sampled_send_us) {
-            stream.sampled_send_us = Some(sent_us);
-            self.selector.record_latency(gateway, latency_us, now_us);
+            stream.last_delivery_us = now_us;
         }
     }
 
@@ -493,9 +470,4 @@ impl<W> WriteScheduler<W> {
         }
         self.find_stream(gateway).expect("the stream exists or was added")
     }
-}
-
-fn is_in_flight<W>(pending: &FxHashMap<u64, PendingWrite<W>>, tag: u64) -> bool {
-    (pending.get(&(tag >> TRANSMISSION_BITS)))
-        .is_some_and(|write| write.gateway.is_some() && write.transmission_count == tag as u16)
 }

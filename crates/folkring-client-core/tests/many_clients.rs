@@ -54,6 +54,10 @@ struct Model {
     conditions: [Condition; GATEWAY_COUNT],
     /// By arrival time: the client, the gateway, the tag, and whether the write committed, or `None` for a refusal.
     results: BTreeMap<u64, Vec<ModelResult>>,
+    /// By arrival time: the client, the gateway, the probe's send time and the reported delay.
+    probe_replies: BTreeMap<u64, Vec<(usize, usize, u64, u64)>>,
+    /// The time in which nothing commits, as in a change of the leader.
+    stall_ms: std::ops::Range<u64>,
     /// Whether each gateway stalls for 80 ms every 3 s, at a time of its own.
     has_stalls: bool,
     /// Each gateway's load if each of its assigned clients sends it one batch per tick.
@@ -80,6 +84,8 @@ impl Model {
             clients: clients.collect(),
             conditions: [HEALTHY; GATEWAY_COUNT],
             results: BTreeMap::new(),
+            probe_replies: BTreeMap::new(),
+            stall_ms: 0..0,
             has_stalls: false,
             busy_percents: [0; GATEWAY_COUNT],
             busy_until_us: [0; GATEWAY_COUNT],
@@ -116,6 +122,11 @@ impl Model {
                     None => assert!(client.handle_failure(tag, AttemptFailure::Refused, now_us).is_none()),
                 }
             }
+            for (index, gateway, sent_us, delay_us) in
+                self.probe_replies.remove(&self.now_ms).unwrap_or_default()
+            {
+                self.clients[index].handle_probe_reply(gateway, sent_us, delay_us, now_us);
+            }
             (0..self.clients.len()).for_each(|index| self.run_client(index, &mut observations));
         }
         observations.latencies_ms.sort_unstable();
@@ -151,7 +162,8 @@ impl Model {
             let commit_latency_ms = self.random.random_range(15..35)
                 + stall_ms * u64::from(self.has_stalls)
                 + queue_delay_ms
-                + leader_delay_ms as u64;
+                + leader_delay_ms as u64
+                + if self.stall_ms.contains(&self.now_ms) { self.stall_ms.end - self.now_ms } else { 0 };
             for tag in batch.tags {
                 let (latency_ms, is_commit) =
                     match (self.conditions[batch.gateway], client.get_payload(tag).unwrap()) {
@@ -167,6 +179,23 @@ impl Model {
                     is_commit,
                 ));
             }
+        }
+        for gateway in client.poll_probes(now_us) {
+            let stall_ms = 80_u64.saturating_sub((self.now_ms + 187 * gateway as u64) % 3_000);
+            let queue_delay_ms = self.busy_until_us[gateway].saturating_sub(now_us) / 1_000;
+            let (delay_ms, reported_ms) = match self.conditions[gateway] {
+                Condition::Paused => continue,
+                Condition::Delayed(delay_ms) => (delay_ms, 0),
+                // It does not say so.
+                Condition::Partitioned => (0, 0),
+                Condition::Overloaded => (0, 250),
+            };
+            let round_trip_ms = self.random.random_range(2..5)
+                + delay_ms
+                + queue_delay_ms
+                + stall_ms * u64::from(self.has_stalls);
+            let reply = (index, gateway, now_us, reported_ms * 1_000);
+            self.probe_replies.entry(self.now_ms + round_trip_ms).or_default().push(reply);
         }
         for gateway in Vec::from_iter(client.list_streams()) {
             if self.conditions[gateway] != Condition::Paused {
@@ -306,7 +335,7 @@ fn new_gateway_does_not_attract_all_clients() {
     let mut model = Model::start_loaded(55);
     for gateway_count in GATEWAY_COUNT - 3..=GATEWAY_COUNT {
         for client in &mut model.clients {
-            client.selector.set_gateways((0..gateway_count).collect(), Vec::new(), model.now_ms * 1_000);
+            client.selector.set_gateways((0..gateway_count).collect(), Vec::new());
         }
         assert_eq!(model.run_for(3).late_count, 0);
     }
@@ -327,7 +356,7 @@ fn stall_of_the_whole_cluster_causes_few_retransmissions() {
 fn clients_follow_a_change_of_the_preferred_gateways() {
     let mut model = Model::start();
     for client in &mut model.clients {
-        client.selector.set_gateways(vec![0, 1, 2, 3], (4..GATEWAY_COUNT).collect(), model.now_ms * 1_000);
+        client.selector.set_gateways(vec![0, 1, 2, 3], (4..GATEWAY_COUNT).collect());
     }
     assert!(model.run_for(1).get_latency_ms(1.0) <= 35 + 2 * TICK_MS);
     assert_eq!(model.run_for(10).message_counts[4..], [0; GATEWAY_COUNT - 4]);
@@ -371,18 +400,96 @@ fn busy_client_combines_its_writes_for_the_alternate_gateway() {
 }
 
 #[test]
-fn refusal_of_a_retransmission_leaves_the_write_unknown() {
+fn takeover_causes_no_copy_and_no_move() {
+    let mut model = Model::start();
+    for duration_ms in [60, 100, 200] {
+        model.stall_ms = model.now_ms..model.now_ms + duration_ms;
+        assert!(model.run_for(2).get_latency_ms(1.0) > duration_ms);
+    }
+    assert_eq!(model.clients.iter().map(|client| client.hedge_count()).sum::<u64>(), 0);
+    model.stall_ms = model.now_ms..model.now_ms + 1_500;
+    let Observations { submitted_count, transmitted_count, .. } = model.run_for(5);
+    assert!(
+        transmitted_count < submitted_count * 12 / 10,
+        "{transmitted_count} for {submitted_count} writes"
+    );
+    assert_eq!(model.count_moves(), 0);
+}
+
+#[test]
+fn replacement_of_a_gateway_moves_only_its_clients() {
+    let mut model = Model::start();
+    for list in [Vec::from_iter(0..GATEWAY_COUNT - 1), Vec::from_iter(1..GATEWAY_COUNT)] {
+        let active_gateways = Vec::from_iter(model.clients.iter().map(|client| client.selector.active()));
+        model.clients.iter_mut().for_each(|client| client.selector.set_gateways(list.clone(), Vec::new()));
+        model.run_for(1);
+        let mut moves = model.clients.iter().map(|client| client.selector.active()).zip(active_gateways);
+        assert!(
+            list[0] == 0 || moves.all(|(new, old)| new == if old == 0 { GATEWAY_COUNT - 1 } else { old })
+        );
+    }
+}
+
+/// Sends one write to a silent gateway. Returns the client, and the gateway and the tag of the original and of its copy.
+fn hedge_write() -> (WriteScheduler<()>, [(usize, u64); 2]) {
     let mut client = create_client(0, RetryPolicy { request_timeout_us: 0, ..RetryPolicy::default() });
     client.submit_write((), Route::Usual, 0);
-    let batches = Vec::from_iter((0..300_000).step_by(1_000).filter_map(|now_us| {
+    let batches = Vec::from_iter((0..200_000).step_by(1_000).filter_map(|now_us| {
         assert_eq!(client.poll_timeouts(now_us), []);
-        client.poll_batch(now_us)
+        for gateway in client.poll_probes(now_us).into_iter().filter(|&gateway| gateway != 0) {
+            client.handle_probe_reply(gateway, now_us, 0, now_us);
+        }
+        let batch = client.poll_batch(now_us)?;
+        assert!(client.poll_batch(now_us).is_none());
+        Some((batch.gateway, batch.tags[0]))
     }));
-    let [first, second] = &batches[..] else { panic!("{} batches were sent", batches.len()) };
-    assert_ne!(first.gateway, second.gateway);
-    let decisions = [first, second].map(|batch| {
-        client.handle_failure(batch.tags[0], AttemptFailure::Refused, 300_000).map(|result| result.1)
-    });
+    (client, batches.try_into().unwrap())
+}
+
+#[test]
+fn hedged_write_is_refused_only_if_both_copies_are() {
+    use AttemptFailure::{Denied, Refused, Unknown};
+    use RetryDecision::{ReportRefused, ReportUnknown};
+    let cases = [
+        ([Refused, Refused], ReportRefused),
+        ([Denied, Refused], ReportRefused),
+        ([Unknown, Refused], ReportUnknown),
+        ([Refused, Unknown], ReportUnknown),
+    ];
+    for ((failures, expected), first_index) in cases.into_iter().flat_map(|case| [(case, 0), (case, 1)]) {
+        let (mut client, copies) = hedge_write();
+        let decisions = [0, 1].map(|step| {
+            client
+                .handle_failure(copies[step ^ first_index].1, failures[step], 200_000)
+                .map(|result| result.1)
+        });
+        assert_eq!(decisions, [None, Some(expected)], "{failures:?}");
+    }
+}
+
+#[test]
+fn verdict_of_either_copy_counts_once_also_after_a_refusal_of_the_other() {
+    for index in [0, 1] {
+        let (mut client, copies) = hedge_write();
+        assert!(client.handle_failure(copies[1 - index].1, AttemptFailure::Refused, 200_000).is_none());
+        let (gateway, tag) = copies[index];
+        assert!(client.handle_verdict(gateway, tag, true, 200_000).is_some());
+        assert!(client.handle_verdict(gateway, tag, true, 200_000).is_none() && client.is_empty());
+    }
+}
+
+#[test]
+fn refusal_of_a_retransmission_leaves_the_write_unknown() {
+    let (mut client, [_, (standby, hedge_tag)]) = hedge_write();
+    client.submit_write((), Route::Usual, 200_000);
+    let tags = Vec::from_iter(std::iter::from_fn(|| client.poll_batch(200_000)).map(|batch| batch.tags[0]));
+    client.handle_verdict(standby, hedge_tag, true, 210_000).unwrap();
+    client.poll_timeouts(400_000);
+    assert_eq!(client.selector.active(), standby);
+    let decisions = Vec::from_iter(
+        tags.into_iter()
+            .map(|tag| client.handle_failure(tag, AttemptFailure::Refused, 400_000).map(|result| result.1)),
+    );
     assert_eq!(decisions, [None, Some(RetryDecision::ReportUnknown)]);
 }
 

@@ -29,6 +29,8 @@ pub struct ClientStatistics {
     pub result_message_count: AtomicU64,
     /// How often the writes moved to another gateway.
     pub write_move_count: AtomicU64,
+    /// The writes of which a copy went to a second gateway, because the first was late.
+    pub hedged_write_count: AtomicU64,
     /// How often a feed left a gateway that had failed or was slow.
     pub feed_move_count: AtomicU64,
 }

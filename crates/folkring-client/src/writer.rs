@@ -125,6 +125,11 @@ pub(crate) fn build_failure_result(outcome: Outcome, error: Error) -> v1::WriteR
     }
 }
 
+fn find_stream(streams: &mut [(Arc<Gateway>, WriteStream)], gateway_index: usize) -> &mut WriteStream {
+    let stream = streams.iter_mut().find(|(gateway, _)| gateway.index == gateway_index);
+    &mut stream.expect("the scheduler lists the gateway of each batch and probe").1
+}
+
 fn add_tag(tag: u64, result: v1::WriteResult) -> v1::TaggedResult {
     v1::TaggedResult { tag, result: Some(result), ..Default::default() }
 }
@@ -237,6 +242,9 @@ impl Writer {
                 if let Some(v1::TickFeedback { tick_us, send_deadline_us }) = batch.tick_feedback {
                     self.scheduler.pacer.handle_feedback(tick_us.into(), send_deadline_us);
                 }
+                if let Some(v1::ProbeReply { send_time_us, delay_us }) = batch.probe_reply {
+                    self.scheduler.handle_probe_reply(gateway.index, send_time_us, delay_us.into(), now_us);
+                }
                 for tagged in batch.results {
                     self.handle_result(gateway, tagged, now_us);
                 }
@@ -311,7 +319,7 @@ impl Writer {
         let (now_us, list_version) = (self.pool.get_time_us(), self.pool.get_list_version());
         if std::mem::replace(&mut self.list_version, list_version) != list_version {
             let (preferred, others) = self.pool.list_write_gateways();
-            self.scheduler.selector.set_gateways(preferred, others, now_us);
+            self.scheduler.selector.set_gateways(preferred, others);
             self.scheduler.selector.set_zones(self.pool.get_zones());
         }
         for (gateway, stream) in &mut self.streams {
@@ -334,6 +342,14 @@ impl Writer {
             self.fail_writes_of_other_subjects(&mut batch, now_us);
             self.send_batch(batch, if is_slow { SLOW_MESSAGE_BYTES } else { MESSAGE_BYTES });
         }
+        for gateway in self.scheduler.poll_probes(now_us) {
+            self.update_token();
+            self.update_streams();
+            let probe = v1::WriteBatch { writes: Vec::new(), send_time_us: Some(now_us) };
+            find_stream(&mut self.streams, gateway).send_batch(probe, &self.token);
+            self.pool.statistics.write_message_count.fetch_add(1, Relaxed);
+        }
+        self.pool.statistics.write_move_count.store(self.scheduler.selector.move_count(), Relaxed);
     }
 
     fn update_token(&mut self) {
@@ -370,12 +386,11 @@ impl Writer {
                 self.streams.push((gateway, stream));
             }
         }
-        self.pool.statistics.write_move_count.store(self.scheduler.selector.move_count(), Relaxed);
+        self.pool.statistics.hedged_write_count.store(self.scheduler.hedge_count(), Relaxed);
     }
 
     fn send_batch(&mut self, Batch { gateway, send_time_us, tags }: Batch, message_bytes: usize) {
-        let stream = self.streams.iter_mut().find(|(other, _)| other.index == gateway);
-        let (_, stream) = stream.expect("the scheduler lists the gateway of each batch");
+        let stream = find_stream(&mut self.streams, gateway);
         let copy_write = |tag| v1::TaggedWrite {
             tag,
             operation: self.scheduler.get_payload(tag).map(|submission| submission.operation.clone()),

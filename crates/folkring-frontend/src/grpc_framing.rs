@@ -142,11 +142,6 @@ impl RepeatedFieldWriter {
     }
 
     pub fn push_element(&mut self, element: &impl Message) {
-        if self.buffer.is_empty() || self.buffer.len() - self.header_offset >= TARGET_MESSAGE_BYTES {
-            self.header_offset = self.buffer.len();
-            self.buffer.reserve(1024);
-            self.buffer.extend(encode_header(0));
-        }
         self.append_field(self.field_number, element);
     }
 
@@ -154,8 +149,12 @@ impl RepeatedFieldWriter {
         self.buffer.is_empty()
     }
 
-    /// Adds a field to the last message, which must exist.
     pub fn append_field(&mut self, field_number: u32, value: &impl Message) {
+        if self.buffer.is_empty() || self.buffer.len() - self.header_offset >= TARGET_MESSAGE_BYTES {
+            self.header_offset = self.buffer.len();
+            self.buffer.reserve(1024);
+            self.buffer.extend(encode_header(0));
+        }
         prost::encoding::message::encode(field_number, value, &mut self.buffer);
         let (header, message) = self.buffer[self.header_offset..].split_at_mut(HEADER_BYTES);
         header.copy_from_slice(&encode_header(message.len()));

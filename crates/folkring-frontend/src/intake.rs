@@ -17,6 +17,7 @@ use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_f
 use crate::error::{ApiError, ApiResult};
 use crate::fleets::{BufferReservation, Fleet};
 use crate::grpc_framing::MessageReader;
+use crate::tick_feedback::read_probe_time;
 
 /// The number of `WriteBatch.writes` and of `WriteResultBatch.results`.
 pub const BATCH_FIELD_NUMBER: u32 = 1;
@@ -48,11 +49,13 @@ pub fn list_writes(group: &WriteGroup) -> impl Iterator<Item = (u64, &[u8])> {
 
 /// Adds `first` and the messages that have already arrived after it as one, because a small message costs more than
 /// refusing its writes. Returns the status of the input if it has ended. An invalid message adds no write.
+/// Sets `probe_time_us` to the send time of the last message without writes.
 pub fn add_arrived_messages(
     intake: &mut Intake,
     first: Bytes,
     reader: &mut MessageReader,
     fleet: &Arc<Fleet>,
+    probe_time_us: &mut Option<u64>,
 ) -> Option<ApiResult<()>> {
     let (mut messages, mut writes, mut byte_count) = (Vec::new(), Vec::new(), 0);
     let mut next_input = Some(Ok(Some(first)));
@@ -62,6 +65,9 @@ pub fn add_arrived_messages(
         if let Err(error) = split_batch(&message, byte_count, &mut writes) {
             writes.truncate(valid_count);
             break Some(Err(error));
+        }
+        if writes.len() == valid_count {
+            *probe_time_us = read_probe_time(&message).or(*probe_time_us);
         }
         byte_count += message.len();
         messages.push(message);
@@ -176,7 +182,8 @@ mod tests {
             let body = [&cancel, third_message, &post].map(add_header).concat();
             let (mut intake, fleet) = (Intake::new(Arc::default(), || {}), Arc::default());
             let mut reader = MessageReader::new(body.into(), BufferReservation::new(Arc::clone(&fleet)));
-            let status = add_arrived_messages(&mut intake, post.clone(), &mut reader, &fleet).unwrap();
+            let status =
+                add_arrived_messages(&mut intake, post.clone(), &mut reader, &fleet, &mut None).unwrap();
             assert_eq!(status.is_ok(), is_valid);
             assert_eq!(intake.take_group().unwrap().group.class, WriteClass::Cancel);
             let expected_writes = vec![(0, &post[2..]); expected_weight - 1];

@@ -1,7 +1,8 @@
-//! Tells each write stream when its messages must arrive to be in time for the gateway's tick.
+//! Tells each write stream when its messages must arrive to be in time for the gateway's tick, and answers its probes.
 //!
 //! The client's side, and an example, are in `folkring_client_core::pacing`.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use folkring_api::v1;
@@ -13,6 +14,11 @@ use prost::Message;
 struct BatchTime {
     #[prost(uint64, optional, tag = "2")]
     send_time_us: Option<u64>,
+}
+
+/// Returns the send time of the encoded `batch`, which has no writes.
+pub fn read_probe_time(batch: &[u8]) -> Option<u64> {
+    BatchTime::decode(batch).ok()?.send_time_us
 }
 
 /// How long a batch takes from its stream to the core. It follows a rise faster than a fall, so it covers most batches.
@@ -30,19 +36,31 @@ impl IntakeDelay {
     }
 }
 
-/// The arrival deadline of one tick and the length of all, or `None` while the gateway forwards writes at once.
 #[derive(Default)]
-pub struct TickSchedule(Mutex<Option<(Instant, Duration)>>);
+pub struct TickSchedule {
+    /// The arrival deadline of one tick and the length of all, or `None` while the gateway forwards writes at once.
+    tick: Mutex<Option<(Instant, Duration)>>,
+    /// For the replies to probes.
+    delay_us: AtomicU32,
+}
 
 impl TickSchedule {
     pub fn set_tick(&self, tick: Option<(Instant, Duration)>) {
-        *self.0.lock() = tick;
+        *self.tick.lock() = tick;
+    }
+
+    pub fn set_delay(&self, delay: Duration) {
+        self.delay_us.store(delay.as_micros().try_into().unwrap_or(u32::MAX), Relaxed);
+    }
+
+    pub fn build_probe_reply(&self, send_time_us: u64) -> v1::ProbeReply {
+        v1::ProbeReply { send_time_us, delay_us: self.delay_us.load(Relaxed) }
     }
 
     /// Returns `None` if the encoded `batch` has no send time.
     pub fn compute_feedback(&self, batch: &[u8], arrival_time: Instant) -> Option<v1::TickFeedback> {
         let send_time_us = BatchTime::decode(batch).ok()?.send_time_us?;
-        let Some((start, length)) = *self.0.lock() else { return Some(v1::TickFeedback::default()) };
+        let Some((start, length)) = *self.tick.lock() else { return Some(v1::TickFeedback::default()) };
         let offset_us = (start - arrival_time).as_micros() as i64 - (arrival_time - start).as_micros() as i64;
         let tick_us = (length.as_micros() as u32).max(1);
         let wait_us = offset_us.rem_euclid(tick_us.into()) as u64;

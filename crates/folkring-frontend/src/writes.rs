@@ -31,6 +31,8 @@ use crate::timing::encode_stage_times;
 
 /// The number of `WriteResultBatch.tick_feedback`.
 const TICK_FEEDBACK_FIELD_NUMBER: u32 = 2;
+/// The number of `WriteResultBatch.probe_reply`.
+const PROBE_REPLY_FIELD_NUMBER: u32 = 3;
 /// An idle stream ends within this time after its token has expired or was revoked.
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -112,7 +114,7 @@ impl Service {
             let notifier = permit_released.clone();
             let mut intake = Intake::new(self.submitted_weights.clone(), move || notifier.notify_one());
             let mut writer = RepeatedFieldWriter::new(BATCH_FIELD_NUMBER);
-            let mut tick_feedback = None;
+            let (mut tick_feedback, mut probe_time_us) = (None, None);
             let mut token_checks = tokio::time::interval(TOKEN_CHECK_INTERVAL);
             token_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
             loop {
@@ -135,7 +137,9 @@ impl Service {
                         }
                         input_status = match message {
                             Ok(Some(message)) => match self.check_stream_access(&caller) {
-                                Ok(()) => add_arrived_messages(&mut intake, message, &mut reader, &caller.fleet),
+                                Ok(()) => {
+                                    add_arrived_messages(&mut intake, message, &mut reader, &caller.fleet, &mut probe_time_us)
+                                }
                                 denial => Some(denial),
                             },
                             end => Some(end.map(drop)),
@@ -155,6 +159,9 @@ impl Service {
                 // The feedback waits for a result, so that it needs no packet of its own.
                 if let Some(feedback) = tick_feedback.take_if(|_| !writer.is_empty()) {
                     writer.append_field(TICK_FEEDBACK_FIELD_NUMBER, &feedback);
+                }
+                if let Some(send_time_us) = probe_time_us.take() {
+                    writer.append_field(PROBE_REPLY_FIELD_NUMBER, &self.core.ticks.build_probe_reply(send_time_us));
                 }
                 if let Some(messages) = writer.take_messages() {
                     yield receiver.track_messages(messages);
@@ -237,7 +244,7 @@ mod tests {
             tags.map(|tag| v1::TaggedResult { tag, result: result.clone(), ..Default::default() }).into();
         assert_eq!(
             writer.take_messages().unwrap(),
-            encode_message(&v1::WriteResultBatch { results, tick_feedback: None })
+            encode_message(&v1::WriteResultBatch { results, ..Default::default() })
         );
     }
 }

@@ -140,6 +140,7 @@ impl FrontEnd {
         {
             self.readiness_checks.drain(..).for_each(|sender| _ = sender.send(is_ready));
         }
+        self.ticks.set_delay(core.estimate_delay(context));
         let is_ready = core.is_ready(context);
         self.view.send_if_modified(|view| {
             let has_changed = view.is_ready != is_ready || !Arc::ptr_eq(&view.map, context.map());

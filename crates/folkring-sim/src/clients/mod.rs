@@ -22,6 +22,7 @@ use crate::{
 
 enum Timer {
     PollWriter(usize),
+    ProbeReply { writer_index: usize, gateway: NodeId, sent_at: Microseconds },
     SingleAttemptTimeout(RequestIndex),
     CheckSubscriber(usize),
 }
@@ -66,6 +67,9 @@ impl Clients {
     pub(crate) fn run_next_timer(&mut self, cluster: &mut Cluster) {
         match self.timers.take_next_event() {
             Some(Timer::PollWriter(writer_index)) => self.poll_writer(cluster, writer_index),
+            Some(Timer::ProbeReply { writer_index, gateway, sent_at }) => {
+                self.receive_probe_reply(cluster, writer_index, gateway, sent_at)
+            }
             Some(Timer::SingleAttemptTimeout(request_index)) => self.expire_single_attempt(request_index),
             Some(Timer::CheckSubscriber(subscriber_index)) => {
                 self.check_subscriber(cluster, subscriber_index)

@@ -90,7 +90,7 @@ impl Clients {
             self.writers.push(Writer { scheduler, poll_time: None });
         }
         let writer_index = cluster.random.random_range(0..gateways.len());
-        self.writers[writer_index].scheduler.selector.set_gateways(gateways, Vec::new(), cluster.now);
+        self.writers[writer_index].scheduler.selector.set_gateways(gateways, Vec::new());
         writer_index
     }
 
@@ -130,11 +130,29 @@ impl Clients {
             }
         }
         let Writer { scheduler, poll_time } = &mut self.writers[writer_index];
+        for gateway in scheduler.poll_probes(now).into_iter().map(|gateway| NodeId(gateway as u32)) {
+            let timer = Timer::ProbeReply { writer_index, gateway, sent_at: now };
+            self.timers.schedule_event(now + cluster.get_probe_round_trip(gateway), timer);
+        }
         if let Some(deadline) = scheduler.get_deadline_us()
             && poll_time.is_none_or(|time| time <= now || deadline < time)
         {
             *poll_time = Some(deadline);
             self.timers.schedule_event(deadline, Timer::PollWriter(writer_index));
+        }
+    }
+
+    pub(super) fn receive_probe_reply(
+        &mut self,
+        cluster: &mut Cluster,
+        writer_index: usize,
+        gateway: NodeId,
+        sent_at: Microseconds,
+    ) {
+        if let Some(delay) = cluster.probe_gateway(gateway) {
+            let scheduler = &mut self.writers[writer_index].scheduler;
+            scheduler.handle_probe_reply(gateway.0 as usize, sent_at, delay, cluster.now);
+            self.poll_writer(cluster, writer_index);
         }
     }
 

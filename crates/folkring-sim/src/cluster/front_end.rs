@@ -39,6 +39,20 @@ impl FrontEnd {
 }
 
 impl Cluster {
+    /// The time until a client has the reply to a probe that it sends now.
+    pub(crate) fn get_probe_round_trip(&self, node_id: NodeId) -> Microseconds {
+        let Some(host) = self.hosts.get(&node_id) else { return 1 };
+        self.network.skip_stall(host.machine_id, self.now + 1) - self.now
+            + self.network.machine_delays.get(&host.machine_id).unwrap_or(&0)
+    }
+
+    /// Returns the delay that the gateway reports, or `None` if it does not answer.
+    pub(crate) fn probe_gateway(&mut self, node_id: NodeId) -> Option<Microseconds> {
+        let host = self.hosts.get_mut(&node_id).filter(|host| !host.is_paused)?;
+        let (gateway, context) = host.process.as_mut()?.node.as_gateway()?;
+        Some(gateway.estimate_delay(context).as_micros() as u64)
+    }
+
     /// Submits or refuses waiting writes. The node's clock must be current.
     pub(super) fn run_front_end(&mut self, node_id: NodeId) {
         let now = self.now;

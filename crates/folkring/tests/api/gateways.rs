@@ -68,7 +68,13 @@ async fn writes_and_replica_leave_a_paused_gateway_before_an_attempt_times_out()
             .await
             .unwrap();
     }
-    assert!(clients.iter().any(|(_, client)| client.statistics().write_move_count.load(Relaxed) > 0));
+    assert!(clients.iter().any(|(_, client)| client.statistics().hedged_write_count.load(Relaxed) > 0));
+    let wait_for_move = async {
+        while clients.iter().all(|(_, client)| client.statistics().write_move_count.load(Relaxed) == 0) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_move).await.unwrap();
     assert!(clients.iter().any(|(_, client)| client.statistics().feed_move_count.load(Relaxed) > 0));
     assert_eq!(clients.iter().map(|(book, _)| book.read().unwrap().len()).max(), Some(2 * clients.len()));
 }
