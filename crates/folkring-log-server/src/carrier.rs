@@ -4,6 +4,7 @@
 //! one of the two, so no single disk delays a body.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use folkring_book::UnixMillis;
 use folkring_keys::extract_keys;
@@ -20,7 +21,7 @@ struct CarriedBody {
     keys: Option<(NodeId, BodyKeys)>,
     /// The servers that have synced it.
     holders: Vec<NodeId>,
-    expires_at: Instant,
+    created_at: Instant,
 }
 
 #[derive(Default)]
@@ -34,6 +35,8 @@ pub(crate) struct Carrier {
     carried: BTreeMap<BodyName, CarriedBody>,
     /// By leader.
     ready: BTreeMap<NodeId, Vec<BodyKeys>>,
+    /// When the last body got its second sync.
+    ready_at: Instant,
     barrier: TickBarrier,
     /// When each server of the stripe last stated that its disk works.
     disk_reports: BTreeMap<NodeId, Instant>,
@@ -71,9 +74,21 @@ impl Carrier {
         self.disk_reports.values().filter(is_recent).count() >= 2
     }
 
+    /// How long the stripe has been late with a second sync. A proxy cannot see that in the carrier's round trip.
+    pub fn measure_sync_delay(&self, context: &Context) -> Duration {
+        let waiting = self.carried.values().filter(|carried| carried.keys.is_some());
+        let waiting_since =
+            waiting.map(|carried| carried.created_at).filter(|&time| time >= self.ready_at).min();
+        waiting_since
+            .map_or(Duration::ZERO, |time| context.now.duration_since(time + context.get_min_hedge_delay()))
+    }
+
     fn get_carried_body(&mut self, context: &Context, name: BodyName) -> &mut CarriedBody {
-        let expires_at = context.now + context.settings.certify_timeout();
-        self.carried.entry(name).or_insert(CarriedBody { keys: None, holders: Vec::new(), expires_at })
+        self.carried.entry(name).or_insert(CarriedBody {
+            keys: None,
+            holders: Vec::new(),
+            created_at: context.now,
+        })
     }
 
     fn queue_if_ready(&mut self, context: &Context, name: BodyName) {
@@ -81,6 +96,7 @@ impl Carrier {
         if let [first, second, ..] = carried.holders[..]
             && let Some((leader, keys)) = carried.keys.take()
         {
+            self.ready_at = context.now;
             self.barrier.record_arrival(context, keys.header.batch_name.proxy, keys.header.tick);
             self.ready.entry(leader).or_default().push(BodyKeys { holders: [first, second], ..keys });
         }
@@ -99,7 +115,8 @@ impl Carrier {
 
     pub fn poll(&mut self, context: &mut Context, stripe_id: StripeId, is_disk_working: bool) {
         if self.report_pacer.poll_periodic(context, context.settings.stream_timeout() / 2) {
-            self.carried.retain(|_, carried| context.now < carried.expires_at);
+            self.carried
+                .retain(|_, carried| context.now < carried.created_at + context.settings.certify_timeout());
             self.disk_reports.retain(|server, _| context.map().nodes.contains_key(server));
             let stripe = context.map().wide().stripes.get(&stripe_id).filter(|_| is_disk_working);
             for &server in stripe.iter().flat_map(|stripe| &stripe.servers) {

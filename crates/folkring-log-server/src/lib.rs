@@ -198,7 +198,8 @@ impl LogServer {
             StripeMessage::JoinLog(request) => self.start_read(context, request),
             StripeMessage::ProbeCarrier { tag } => {
                 if self.carrier.has_two_disks(context) {
-                    let reply = StripeMessage::CarrierProbed { tag, own_delay: estimate_own_delay(context) };
+                    let own_delay = estimate_own_delay(context) + self.carrier.measure_sync_delay(context);
+                    let reply = StripeMessage::CarrierProbed { tag, own_delay };
                     context.send_message(from, Message::Stripe(reply));
                 }
             }

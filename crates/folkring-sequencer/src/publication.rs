@@ -79,7 +79,7 @@ impl Publication {
 
     /// The reads rotate over the log servers that follow this sequencer, because those are known to run.
     pub fn forward_to_log_server(&mut self, context: &mut Context, request: JoinRequest) {
-        let mut servers = Vec::from_iter(self.publisher.list_log_servers());
+        let mut servers = Vec::from_iter(self.publisher.list_log_servers(context));
         if servers.is_empty() {
             servers.extend(context.map().wide().stripes.values().flat_map(|stripe| stripe.servers));
         }

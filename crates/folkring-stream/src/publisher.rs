@@ -191,8 +191,14 @@ impl Publisher {
         !self.subscriptions.is_empty()
     }
 
-    pub fn list_log_servers(&self) -> impl Iterator<Item = NodeId> {
-        self.subscriptions.iter().filter(|(_, entry)| entry.is_log_server).map(|(&node_id, _)| node_id)
+    /// The log servers whose periodic acknowledgement is not overdue.
+    pub fn list_log_servers(&self, context: &Context) -> impl Iterator<Item = NodeId> {
+        let is_live =
+            |entry: &Subscription| context.now < entry.last_heard + context.settings.stream_timeout();
+        self.subscriptions
+            .iter()
+            .filter(move |(_, entry)| entry.is_log_server && is_live(entry))
+            .map(|(&node_id, _)| node_id)
     }
 
     pub fn has_machine_logs(&self) -> bool {
