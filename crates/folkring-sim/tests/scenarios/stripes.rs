@@ -338,3 +338,34 @@ fn keys_of_an_earlier_term_are_not_certified() {
         assert_eq!(count_batches(fixture), previous_counts);
     });
 }
+fn use_one_stripe_with_short_retention(config: &mut SimulationConfig) {
+    use_one_stripe(config);
+    config.shrink_retention();
+}
+
+#[test]
+fn delayed_keys_are_refused_once_their_body_may_be_deleted() {
+    run_configured_scenario(use_one_stripe_with_short_retention, |fixture| {
+        let name = hold_keys_of_proposal(fixture).name;
+        fixture.cluster.network.set_filter(|_| MessageFate::Deliver);
+        fixture.run_workload(400, 20 * MILLISECOND);
+        assert_eq!(count_copies(fixture, name), 0);
+        let previous_count = get_counter(fixture, "sequencer_bodies_refused");
+        fixture.cluster.release_held_messages();
+        fixture.run_for(10 * MILLISECOND);
+        assert!(get_counter(fixture, "sequencer_bodies_refused") > previous_count);
+        fixture.assert_loop_cleared_once();
+    });
+}
+
+#[test]
+fn unordered_body_stays_until_the_horizon_has_passed_it() {
+    run_configured_scenario(use_one_stripe_with_short_retention, |fixture| {
+        fixture.run_workload(200, 20 * MILLISECOND);
+        let name = hold_keys_of_proposal(fixture).name;
+        fixture.cluster.network.set_filter(|_| MessageFate::Deliver);
+        fixture.run_workload(90, 10 * MILLISECOND);
+        fixture.assert_branch_reached("log_server_released_bodies");
+        assert_eq!(count_copies(fixture, name), 3);
+    });
+}

@@ -28,6 +28,7 @@ mod revoked_feed;
 mod role_driver;
 mod solve;
 mod stored_cluster;
+mod stripes;
 mod support;
 mod surviving_disks;
 mod time_jumps;
