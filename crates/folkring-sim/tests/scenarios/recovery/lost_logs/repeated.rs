@@ -165,16 +165,16 @@ fn replicas_delete_the_recovered_slices_once_they_have_followed_the_generation()
     });
 }
 
-/// The logs are lost in the middle of the workload, so the machine logs end with unconfirmed writes.
+/// The logs are lost directly after an acknowledgement, so the machine logs end with unconfirmed writes.
 #[test]
 fn workload_is_kept_if_a_shard_missed_the_previous_generation_and_has_no_stored_slices() {
     for lagging_request_count in [0, 50] {
         run_scenario(|fixture| {
             fixture.run_workload(150, MILLISECOND);
             let lagging = fixture.get_replicas();
+            // Only another shard can prove that the last synced write was committed, so that write must touch one.
+            expect_commit(fixture.execute_proposal(None));
             if lagging_request_count > 0 {
-                // Only another shard can prove that the last synced write was committed, so that write must touch one.
-                expect_commit(fixture.execute_proposal(None));
                 fixture.stall_machine_logs();
                 block_log(fixture, lagging.into());
                 fixture.run_workload(lagging_request_count, MILLISECOND);

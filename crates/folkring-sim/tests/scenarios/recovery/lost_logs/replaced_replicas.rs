@@ -290,7 +290,15 @@ fn verify_recovery_without(
     fixture.run_for(2 * SECOND);
     assert_refusal_names(fixture, &absent_machines);
     fixture.accept_disks_without(absent_machines).unwrap().unwrap();
-    if fixture.gateways.iter().any(|&gateway| fixture.cluster.is_running(gateway)) {
+    let mut gateways = fixture.gateways.clone();
+    gateways.retain(|&gateway| fixture.cluster.is_running(gateway));
+    if !gateways.is_empty() {
+        // The read is attempted once, on any of them.
+        fixture.wait_until("the running gateways serve", |simulation| {
+            gateways.iter().all(|&gateway| {
+                simulation.cluster.get_status(gateway).is_some_and(|status| status.is_healthy)
+            })
+        });
         fixture.assert_loop_cleared_once();
     }
     fixture.cluster.clear_faults();
