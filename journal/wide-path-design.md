@@ -144,7 +144,7 @@ log servers and caches must reach the leader's `load_percent`. A hedged copy tak
 
 ## 4. The thin leader
 
-[`experiments/wide-path`](../experiments/wide-path/README.md) implements this section, except where the tables say otherwise. It also lacks the proxy's and the log server's encoding of bodies and transactions, and full disks.
+[The thin leader](thin-leader.md) describes what was built, and where it differs from this section. "The experiment" is the prototype in `experiments/wide-path` at commit `640ee5d`. It lacked the proxy's and the log server's encoding of bodies and transactions, and full disks.
 
 | Per body | Content |
 |---|---|

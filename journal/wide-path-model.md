@@ -124,7 +124,7 @@ We suspected each of these while writing the models, and the search confirmed it
 
 ## The thin certifier
 
-The experiment's certifier applies the book's real rules to the design's columns. Its benchmark replays 20 copies of a history in batches of about 360, and compares every decision with a serial book. The mix is
+The experiment's certifier, which [the server's](thin-leader.md) has replaced since commit `640ee5d`, applies the book's real rules to the design's columns. Its benchmark replays 20 copies of a history in batches of about 360, and compares every decision with a serial book. The mix is
 that of the product: 893,000 candidates/s with 2.4 offers each, of which 24% lose. The aim was 25 bytes and 100 ns per candidate.
 
 | Scale 20, validations 50 ms old | Bytes in | Bytes out | Validated again | ns on the leader |

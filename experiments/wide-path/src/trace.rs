@@ -19,8 +19,6 @@ pub struct Write {
     pub revision: Option<Revision>,
     /// A post has the id that it received.
     pub operations: Vec<(OfferId, StateOperation)>,
-    /// The encoded wants of an edit that replaces them.
-    pub wants: Option<Vec<u8>>,
 }
 
 impl Write {
@@ -106,25 +104,21 @@ impl Trace {
         let Some(operations) = convert_operations(operation, outcome) else { return Ok(()) };
         let revision =
             if let Outcome::Committed(commit) = outcome { Some(Revision(commit.revision)) } else { None };
-        let mut wants = None;
-        match (operation, revision) {
-            (&Operation::Post(event::Terms { quantity, lot_size, minimum_fill, .. }), Some(version)) => {
-                let state = OfferState {
-                    version,
-                    terms_version: version,
-                    quantity,
-                    lot_size,
-                    minimum_fill,
-                    ..OfferState::default()
-                };
-                self.posts.insert(operations[0].0, state);
-            }
-            (Operation::Edit(event::Edit { wants: Some(new_wants), .. }), _) => {
-                wants = Some(postcard::to_stdvec(new_wants)?)
-            }
-            _ => {}
+        if let (&Operation::Post(event::Terms { quantity, lot_size, minimum_fill, .. }), Some(version)) =
+            (operation, revision)
+        {
+            let terms_version = version;
+            let state = OfferState {
+                version,
+                terms_version,
+                quantity,
+                lot_size,
+                minimum_fill,
+                ..OfferState::default()
+            };
+            self.posts.insert(operations[0].0, state);
         }
-        self.writes.push(Write { sent_at_us: *sent_at_us, revision, operations, wants });
+        self.writes.push(Write { sent_at_us: *sent_at_us, revision, operations });
         Ok(())
     }
 
