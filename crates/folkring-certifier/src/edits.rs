@@ -7,6 +7,9 @@ use folkring_keys::PartialTerms;
 
 use crate::window::Evicted;
 
+/// At 32 bytes and a few wants per edit, a segment lasts about as long as the window's writes.
+const SEGMENT_BYTES_PER_ENTRY: usize = 2;
+
 /// The identity or the wants of an offer, at one version of its terms.
 #[derive(Clone)]
 enum Field {
@@ -33,8 +36,8 @@ pub(crate) struct RecentEdits {
 pub(crate) type FieldVersions = [Revision; 2];
 
 impl RecentEdits {
-    pub fn new(max_segment_bytes: usize) -> Self {
-        Self { segments: Default::default(), max_segment_bytes }
+    pub fn new(window_entry_count: usize) -> Self {
+        Self { segments: Default::default(), max_segment_bytes: SEGMENT_BYTES_PER_ENTRY * window_entry_count }
     }
 
     #[inline]

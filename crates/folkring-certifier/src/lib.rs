@@ -16,6 +16,7 @@ use folkring_keys::{
     Decision, IdKey, KeyHeader, KeyReader, KeyedCandidate, OutcomeWriter, Resolution, ResolvedOffer,
     take_candidate,
 };
+use folkring_role::context::MemoryAdvisor;
 use folkring_wire::ShardId;
 use folkring_wire::batch::TransactionWriter;
 use folkring_wire::certification::{CandidateHeader, CandidateReader};
@@ -29,10 +30,9 @@ use self::window::Window;
 /// Whole candidates that are decoded together, so that their cache misses overlap.
 const PREFETCH_CANDIDATE_COUNT: usize = 96;
 
-/// A window must cover the age of a validation, so it grows with the planned load. Otherwise nearly 1% of the loops are
-/// validated twice at scale 10, and more whenever the proxies lag.
+/// A window must cover the age of a validation, so it grows with the planned load. It covers about half a second of that load.
 pub fn compute_window_entry_count(context: &folkring_role::Context) -> usize {
-    const SCALE_PER_WINDOW: f64 = 3.0;
+    const SCALE_PER_WINDOW: f64 = 7.0;
     const MAX_FACTOR: usize = 8;
     let factor = (context.map().layout().plan.load.get_request_scale() / SCALE_PER_WINDOW).ceil() as usize;
     context.settings.window_entries * factor.clamp(1, MAX_FACTOR)
@@ -120,8 +120,8 @@ impl Certifier {
             is_rewind_required: false.into(),
             revision,
             window_entry_count,
-            window: Window::new(window_entry_count),
-            edits: RecentEdits::new(2 * window_entry_count),
+            window: Window::new(window_entry_count, None),
+            edits: RecentEdits::new(window_entry_count),
             last_adoption_revision: Revision(0),
             slot_loads: Box::new([0; SLOT_COUNT]),
             findings: Findings::default(),
@@ -131,10 +131,11 @@ impl Certifier {
     }
 
     /// A larger window starts empty, so every earlier validation is then repeated.
-    pub fn grow_window(&mut self, window_entry_count: usize) {
+    pub fn grow_window(&mut self, window_entry_count: usize, advise_huge_pages: Option<MemoryAdvisor>) {
         if window_entry_count > self.window_entry_count {
-            let Self { window, edits, .. } = Self::new(window_entry_count, self.revision);
-            (self.window, self.edits, self.window_entry_count) = (window, edits, window_entry_count);
+            self.window = Window::new(window_entry_count, advise_huge_pages);
+            (self.edits, self.window_entry_count) =
+                (RecentEdits::new(window_entry_count), window_entry_count);
         }
     }
 

@@ -3,12 +3,26 @@
 //! A set keeps its ways in the order of their writes, and evicts the last. So no evicted write is newer than the last way,
 //! which answers for every key that the set lacks. Keys with the same tag share a way, which answers for all of them.
 
+use folkring_role::context::MemoryAdvisor;
 use wide::{i16x8, i32x8};
 
 const WAY_COUNT: usize = 8;
 
 /// It wraps. A way that is unused for 2^32 writes then looks new for a moment, which only causes another validation.
 pub(crate) type Sequence = u32;
+
+/// Returns an empty vector. With small pages, most lookups also miss the TLB.
+pub(crate) fn reserve_vector<T>(capacity: usize, advise_huge_pages: Option<MemoryAdvisor>) -> Vec<T> {
+    let mut vector = Vec::<T>::with_capacity(capacity);
+    if let Some(advise_huge_pages) = advise_huge_pages {
+        let memory = vector.spare_capacity_mut();
+        // SAFETY: the bytes are those of `memory`, which is borrowed exclusively, and any content is a valid `MaybeUninit`.
+        advise_huge_pages(unsafe {
+            std::slice::from_raw_parts_mut(memory.as_mut_ptr().cast(), size_of_val(memory))
+        });
+    }
+    vector
+}
 
 /// The ways are at the indexes from 1 on, so that the first eight values are the ways shifted by one.
 #[derive(Clone, Copy, Default)]
@@ -49,8 +63,11 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    pub fn new(entry_count: usize) -> Self {
-        Self { sets: vec![Set::default(); entry_count.div_ceil(WAY_COUNT).max(1)], last_sequence: 0 }
+    pub fn new(entry_count: usize, advise_huge_pages: Option<MemoryAdvisor>) -> Self {
+        let set_count = entry_count.div_ceil(WAY_COUNT).max(1);
+        let mut sets = reserve_vector(set_count, advise_huge_pages);
+        sets.resize(set_count, Set::default());
+        Self { sets, last_sequence: 0 }
     }
 
     pub fn last_sequence(&self) -> Sequence {
@@ -113,7 +130,7 @@ mod tests {
 
     #[test]
     fn busy_key_evicts_no_other_key_of_its_set() {
-        let mut table = Table::new(WAY_COUNT);
+        let mut table = Table::new(WAY_COUNT, None);
         for key in (1..WAY_COUNT as u64).chain([100; 50]) {
             table.record_write(key);
         }
@@ -122,7 +139,7 @@ mod tests {
 
     #[test]
     fn later_write_is_found_when_the_sequence_wraps() {
-        let mut table = Table { last_sequence: Sequence::MAX - 20, ..Table::new(WAY_COUNT) };
+        let mut table = Table { last_sequence: Sequence::MAX - 20, ..Table::new(WAY_COUNT, None) };
         let starts =
             Vec::from_iter((1..=40).map(|key| (key, table.last_sequence(), table.record_write(key))));
         assert!(starts.iter().all(|&(key, start, _)| table.is_after(table.find_sequence(key), start)));

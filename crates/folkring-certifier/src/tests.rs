@@ -203,7 +203,7 @@ fn evicted_write_is_never_missed() {
 fn write_from_before_the_window_grew_is_never_missed() {
     let mut fixture = Fixture::new(8);
     fixture.commit_candidate(&encode_cancel(1, 1, START));
-    fixture.list_certifiers().into_iter().for_each(|certifier| certifier.grow_window(1_024));
+    fixture.list_certifiers().into_iter().for_each(|certifier| certifier.grow_window(1_024, None));
     assert_eq!(
         fixture.certify_candidate(&encode_loop(2, [1, 2, 3], VersionCheck::Exact)),
         build_revalidate(101)
@@ -348,7 +348,7 @@ fn member_key_conflicts_with_an_earlier_batch_but_not_with_its_own() {
 #[test]
 fn cancel_does_not_lose_against_a_busy_offer_with_the_same_tag() {
     let (table, get_key) =
-        (crate::table::Table::new(8), |version| OfferId::new(Revision(version), Slot(0)).0);
+        (crate::table::Table::new(8, None), |version| OfferId::new(Revision(version), Slot(0)).0);
     let other_version = (2..).find(|&version| table.shares_way(get_key(1), get_key(version))).unwrap();
     let start = Revision(other_version);
     let mut fixture = Fixture {

@@ -8,8 +8,9 @@ use std::hint::black_box;
 
 use folkring_book::{OfferId, OfferState, Revision};
 use folkring_keys::{Decision, IdKey, Update};
+use folkring_role::context::MemoryAdvisor;
 
-use crate::table::{Sequence, Table};
+use crate::table::{Sequence, Table, reserve_vector};
 
 /// Several seconds of batches. An older validation is repeated.
 const MAX_MARK_COUNT: usize = 16_384;
@@ -73,17 +74,17 @@ fn store_in_ring<T>(ring: &mut Vec<T>, index: usize, value: T) {
 
 impl Window {
     /// It knows nothing about the writes before its first mark.
-    pub fn new(entry_count: usize) -> Self {
+    pub fn new(entry_count: usize, advise_huge_pages: Option<MemoryAdvisor>) -> Self {
         let ring_length = (entry_count / 2).next_power_of_two();
-        let mut writes = Vec::with_capacity(ring_length);
+        let mut writes = reserve_vector(ring_length, advise_huge_pages);
         // The first write has the sequence number 1.
         writes.push(Write::default());
         Self {
-            offers: Table::new(entry_count),
-            ids: Table::new(entry_count / 2),
+            offers: Table::new(entry_count, advise_huge_pages),
+            ids: Table::new(entry_count / 2, advise_huge_pages),
             ring_length,
             writes,
-            states: Vec::with_capacity(ring_length),
+            states: reserve_vector(ring_length, advise_huge_pages),
             next_state_index: 0,
             marks: VecDeque::new(),
             found_marks: Vec::new(),
@@ -240,5 +241,45 @@ impl Window {
         let index = self.get_ring_index(self.offers.last_sequence());
         let write = Write { offer_id, revision, filled_quantity, replaced_sequence, state_index };
         store_in_ring(&mut self.writes, index, write);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OFFER_ID: OfferId = OfferId(1);
+
+    /// Records an edit of the offer after its validation, `other_ids`, and then a short leg of the offer, all in one set.
+    fn find_update_after_legs(
+        entry_count: usize,
+        other_ids: std::ops::Range<u64>,
+    ) -> Result<Option<Update>, Evicted> {
+        let mut window = Window { offers: Table::new(8, None), ..Window::new(entry_count, None) };
+        window.start_batch(Revision(1));
+        let (version, terms_version) = (Revision(2), Revision(2));
+        window.record_state(
+            OFFER_ID,
+            &OfferState { version, terms_version, quantity: 99, ..OfferState::default() },
+        );
+        for (revision, offer_id) in (3..).zip(other_ids.map(OfferId).chain([OFFER_ID])) {
+            window.record_leg(offer_id, Revision(revision), revision);
+        }
+        let mark = window.find_mark(Revision(1))?;
+        window.find_update(OFFER_ID, mark, Revision(1))
+    }
+
+    #[test]
+    fn short_leg_does_not_hide_an_edit_that_its_set_has_evicted() {
+        assert!(
+            matches!(find_update_after_legs(64, 10..17), Ok(Some(Update::State(state))) if state.quantity == 99)
+        );
+        assert!(find_update_after_legs(64, 10..19).is_err());
+    }
+
+    /// In the ring, the short leg replaces the edit of the same offer.
+    #[test]
+    fn short_leg_does_not_hide_an_edit_that_has_left_the_ring() {
+        assert!(find_update_after_legs(8, 10..13).is_err());
     }
 }

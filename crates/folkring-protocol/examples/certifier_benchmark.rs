@@ -3,6 +3,9 @@
 //!
 //! `cargo run --release -p folkring-protocol --example certifier_benchmark [WINDOW_ENTRIES [LAG_MS [same-terms]]]`
 
+#[path = "../../folkring-node/src/huge_pages.rs"]
+mod huge_pages;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::hint::black_box;
 use std::time::{Duration, Instant};
@@ -114,14 +117,15 @@ impl Timer {
 fn main() -> Result<(), std::num::ParseIntError> {
     let parse_argument =
         |index, default| std::env::args().nth(index).map_or(Ok(default), |text| text.parse());
-    let window_entries = parse_argument(1, Settings::for_network().window_entries)?;
+    let window_entries = parse_argument(1, 3 * Settings::for_network().window_entries)?;
     let lag_ms = parse_argument(2, 50)? as u64;
     let has_same_terms = std::env::args().nth(3).is_some_and(|text| text == "same-terms");
     let version_check = if has_same_terms { VersionCheck::SameTerms } else { VersionCheck::Exact };
     let slot_owners: Vec<_> = (0..SLOT_COUNT).map(|slot| ShardId((slot % SHARD_COUNT) as u16)).collect();
     let conditions = Conditions::new(LOG_TIME, &slot_owners, &[None; SHARD_COUNT]);
     for uses_keys in [false, true] {
-        let mut certifier = Certifier::new(window_entries, START);
+        let mut certifier = Certifier::new(0, START);
+        certifier.grow_window(window_entries, Some(huge_pages::advise_huge_pages));
         let (mut generator, mut timer) =
             (Generator { draw_count: 0, loop_count: RIVAL_DISTANCE, version_check }, Timer::default());
         let (mut writer, mut transactions) = (CandidateWriter::default(), TransactionWriter::default());

@@ -67,7 +67,7 @@ impl Sequencer {
         Ok(Self {
             consensus,
             leader: None,
-            spare_certifier: Some(create_certifier(context)),
+            spare_certifier: Some(create_certifier()),
             deferred_messages: Vec::new(),
             hint_ranges: BTreeMap::new(),
             hint_copier: HintCopier::default(),
@@ -117,7 +117,7 @@ impl Sequencer {
             self.handover.export_state(context, leader);
             tracing::info!(term, "this sequencer is no longer the leader");
             self.publication.clear_subscriptions();
-            self.spare_certifier = Some(create_certifier(context));
+            self.spare_certifier = Some(create_certifier());
         }
         if !self.consensus.is_leader() {
             return self.deferred_messages.clear();
@@ -246,8 +246,9 @@ impl Sequencer {
     }
 }
 
-fn create_certifier(context: &Context) -> Certifier {
-    Certifier::new(compute_window_entry_count(context), Default::default())
+/// The next poll allocates its window, because `advise_huge_pages` is not set when a node opens.
+fn create_certifier() -> Certifier {
+    Certifier::new(0, Default::default())
 }
 
 fn publish_map(context: &mut Context, state: &AppliedState) {
@@ -350,6 +351,9 @@ impl RoleMachine for Sequencer {
     }
 
     fn poll(&mut self, context: &mut Context) {
+        if let Some(certifier) = &mut self.spare_certifier {
+            certifier.grow_window(compute_window_entry_count(context), context.advise_huge_pages);
+        }
         self.log_recovery.take_if(|recovery| recovery.poll(context, &mut self.consensus));
         self.consensus.poll(context);
         self.follow_consensus(context);
@@ -359,9 +363,6 @@ impl RoleMachine for Sequencer {
             self.publication.poll_leader(context, &self.consensus);
             self.map_sender.poll(context, &leader.health);
         } else {
-            if let Some(certifier) = &mut self.spare_certifier {
-                certifier.grow_window(compute_window_entry_count(context));
-            }
             self.handover.poll_follower(context, &self.consensus);
             self.publication.poll_follower(context, &mut self.consensus);
         }

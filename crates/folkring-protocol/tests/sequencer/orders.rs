@@ -15,15 +15,20 @@ use folkring_wire::{Message, Settings, Tick};
 use super::group::{Group, START_TIME_MS, build_settings};
 
 const OPEN_STRIPE: StripeId = StripeId(0);
-const DRAINING_STRIPE: StripeId = StripeId(1);
+const JOINING_STRIPE: StripeId = StripeId(1);
 
 fn start_group() -> Group {
     let mut options = TopologyOptions::default();
     options.wide_plan.stripe_count = Some(2);
     let mut map = plan_cluster(vec![Default::default(); 3], &options).unwrap();
-    map.extension.wide.stripes.get_mut(&DRAINING_STRIPE).unwrap().state = ServiceState::Draining;
+    map.extension.wide.stripes.get_mut(&JOINING_STRIPE).unwrap().state = ServiceState::Joining;
     // No other node runs, and the shards must neither be fenced nor replaced for that.
-    let settings = Settings { fence_timeout_ms: 600_000, health_timeout_ms: 600_000, ..build_settings() };
+    let settings = Settings {
+        batch_interval_us: 10_000,
+        fence_timeout_ms: 600_000,
+        health_timeout_ms: 600_000,
+        ..build_settings()
+    };
     Group::start_with_map(map, settings)
 }
 
@@ -173,13 +178,14 @@ fn body_of_another_term_is_not_certified_and_a_follower_names_the_leader() {
 fn body_needs_two_holders_in_an_open_stripe_and_its_refusal_is_final() {
     let group = &mut start_group();
     let [[first, second, _], [other, last, _]] =
-        [OPEN_STRIPE, DRAINING_STRIPE].map(|id| group.map.wide().stripes[&id].servers);
+        [OPEN_STRIPE, JOINING_STRIPE].map(|id| group.map.wide().stripes[&id].servers);
+    assert!(group.get_consensus(0).applied().map.wide().stripes.contains_key(&JOINING_STRIPE));
     let unknown = folkring_wire::NodeId(9_999);
     for (stripe_id, holders) in [
         (OPEN_STRIPE, [first, first]),
         (OPEN_STRIPE, [first, other]),
         (OPEN_STRIPE, [unknown, second]),
-        (DRAINING_STRIPE, [other, last]),
+        (JOINING_STRIPE, [other, last]),
     ] {
         let post = group.build_post(0, 0);
         let body = BodyKeys { holders, ..build_body(group, 0, &post) };
@@ -266,20 +272,15 @@ fn batch_of_an_older_map_is_refused_from_the_proposal_of_a_halt() {
 #[test]
 fn entry_with_a_control_has_no_body() {
     let group = &mut start_group();
-    let mut controlled_count = 0;
-    for _ in 0..3_000 {
+    // The second body of a tick waits for the next entry.
+    for _ in 0..2 {
+        group.run_for(1);
         let body = build_post_body(group, 0);
         group.send_message(0, build_message(OPEN_STRIPE, &body));
-        if controlled_count == 0 {
-            group.send_message(0, build_halt());
-        }
-        let first_index = group.get_consensus(0).log().get_last_index() + 1;
-        group.run_for(1);
-        for entry in group.get_consensus(0).log().list_cached_entries(first_index).into_iter().flatten() {
-            let has_control = entry.decode_header().control.is_some();
-            assert!(!(has_control && Order::is_order(&entry.transactions)), "entry {}", entry.index);
-            controlled_count += usize::from(has_control);
-        }
     }
-    assert!(controlled_count > 0);
+    group.send_message(0, build_halt());
+    let entries = collect_entries(group, Revision(2));
+    let [.., order, halt] = &entries[..] else { panic!("expected two entries, got {entries:?}") };
+    assert!(Order::is_order(&order.transactions) && order.decode_header().control.is_none());
+    assert!(halt.transactions.is_empty() && halt.decode_header().control.is_some());
 }

@@ -210,7 +210,7 @@ impl Leader {
     }
 
     pub fn poll(&mut self, context: &mut Context, consensus: &mut Consensus) {
-        self.certifier.grow_window(compute_window_entry_count(context));
+        self.certifier.grow_window(compute_window_entry_count(context), context.advise_huge_pages);
         let state = consensus.applied();
         self.durability.follow_commits(context, state);
         self.body_horizon.follow_commits(context, state.index());
