@@ -8,6 +8,7 @@ mod load_run;
 mod lost_domains;
 mod saturation;
 mod slow_paths;
+mod stripes;
 mod takeovers;
 
 use folkring_sim::{CrashKind, MessageFate};
