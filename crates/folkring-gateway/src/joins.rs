@@ -109,6 +109,12 @@ impl Joins {
         }
     }
 
+    /// Returns the id of the next check, which starts within a tick.
+    pub(crate) fn request_check(&mut self) -> u64 {
+        self.needs_check = true;
+        self.started_check_id + 1
+    }
+
     pub(crate) fn shrink_storage(&mut self) {
         crate::proxy_link::shrink_sparse_map(&mut self.retries);
     }

@@ -5,6 +5,7 @@
 
 mod admission;
 mod calls;
+mod filter_lease;
 mod follow;
 pub mod intake;
 mod joins;
@@ -39,6 +40,7 @@ use rustc_hash::FxHashSet;
 
 pub use self::admission::WriteClass;
 use self::admission::{Admission, QueuedWrite};
+use self::filter_lease::FilterLease;
 use self::follow::LogScope;
 use self::joins::{Attempt, JoinKey, Joins};
 use self::pages::Pages;
@@ -76,6 +78,7 @@ pub struct Gateway {
     /// Until this time, the revocations in the cluster map are recent enough to serve requests.
     revocations_valid_until: Instant,
     filter: StaleFilter,
+    filter_lease: FilterLease,
     joins: Joins,
     rate_limiter: RateLimiter,
     admission: Admission,
@@ -103,6 +106,7 @@ impl Gateway {
             unstable_log: UnstableLog::default(),
             revocations_valid_until: Instant::default(),
             filter: StaleFilter::new(0, Revision(0)),
+            filter_lease: FilterLease::default(),
             joins: Joins::default(),
             rate_limiter: RateLimiter::default(),
             admission: Admission::default(),
@@ -241,7 +245,9 @@ impl Gateway {
         write: &PreparedWrite,
     ) -> bool {
         let Some(rejection) = self.filter.find_rejection(write) else { return false };
-        if context.map().controls().find_refusal(&write.request).is_some() {
+        if context.map().controls().find_refusal(&write.request).is_some()
+            || !self.filter_lease.allows_rejection(context, write, || self.joins.request_check())
+        {
             return false;
         }
         self.statistics.filtered_count += 1;
@@ -318,6 +324,7 @@ impl Gateway {
                 );
             }
             (Caller::JoinCheck { check_id }, response) => {
+                self.filter_lease.record_check(context, check_id, &response);
                 return self.joins.record_check(check_id, &response);
             }
             (Caller::Read { read_id }, response) => {

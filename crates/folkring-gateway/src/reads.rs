@@ -4,10 +4,11 @@
 //! A read at such a revision still asks the leader for the revocation version, because a gateway that is cut off cannot
 //! tell whether its caller's token was revoked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use folkring_book::{KeyHash, RequestKey, Revision, WriteResult};
 use folkring_role::Context;
+use folkring_role::lease::REVOCATION_DELAY;
 use folkring_wire::query::{ShardQuery, ShardReply};
 use folkring_wire::stream::FetchReply;
 use folkring_wire::task::{Response, Task};
@@ -38,6 +39,8 @@ pub(crate) struct Reads {
     /// that the front end can check the caller's token against it.
     deferred_responses: BTreeMap<u64, Response>,
     polled_map_version: u64,
+    /// The results of revocations, each with the time at which every older rejection lease has ended.
+    revocation_results: VecDeque<(Instant, GatewayOutput)>,
     /// The newest revision known to be committed and stable.
     pub(crate) commit_revision: Revision,
     pub(crate) outputs: Vec<GatewayOutput>,
@@ -239,7 +242,14 @@ impl Reads {
             }
             Message::AdminReply { result, .. } => {
                 let result = result.map(|map_version| ReadResponse::Admin { map_version });
-                return self.finish_read(call.read_id, result.map_err(ReadError::InvalidCommand));
+                let is_revocation =
+                    matches!(&call.request, CallRequest::Admin(command) if command.is_revocation());
+                let is_delayed = is_revocation && result.is_ok();
+                self.finish_read(call.read_id, result.map_err(ReadError::InvalidCommand));
+                let output = self.outputs.pop_if(|_| is_delayed);
+                return self
+                    .revocation_results
+                    .extend(output.map(|output| (context.now + REVOCATION_DELAY, output)));
             }
             _ => None,
         };
@@ -283,6 +293,10 @@ impl Reads {
             for (read_id, response) in std::mem::take(&mut self.deferred_responses) {
                 self.handle_proxy_response(context, read_id, response);
             }
+        }
+        while let Some((_, output)) = self.revocation_results.pop_front_if(|(time, _)| context.is_due(*time))
+        {
+            self.outputs.push(output);
         }
         let read_count = self.reads.len();
         while let Some(mut oldest) = self.reads.first_entry()

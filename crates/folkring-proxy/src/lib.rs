@@ -36,6 +36,7 @@ use folkring_book::{Refusal, Revision, WriteResult};
 
 use folkring_cache::{Cache, LogFollower};
 use folkring_role::delay::estimate_own_delay;
+use folkring_role::lease::RejectionLease;
 use folkring_role::pacing::TickBarrier;
 use folkring_role::{Context, Pacer, RoleMachine};
 use folkring_wire::batch::{LogGeneration, Position};
@@ -86,6 +87,7 @@ pub struct Proxy {
     /// Of the newest verdicts. Their durability says nothing about a transaction that an earlier generation lost.
     generation: LogGeneration,
     commit_revision: Revision,
+    rejection_lease: RejectionLease,
     /// The leader returns every validation from before this revision.
     term_start_revision: Revision,
     /// The commit revision one and two `stream_heartbeat`s ago. A replica behind the older one lags.
@@ -114,6 +116,7 @@ impl Proxy {
             grant: None,
             generation: LogGeneration::default(),
             commit_revision: Revision(0),
+            rejection_lease: RejectionLease::default(),
             term_start_revision: Revision(0),
             earlier_commit_revisions: Default::default(),
             lag_pacer: Pacer::default(),
@@ -257,6 +260,12 @@ impl Proxy {
                 if request.read_revision.is_none() =>
             {
                 request.has_stored_commit = true;
+                self.start_attempt(context, request, true)
+            }
+            Decision::Respond(Response::Write(WriteResult::Rejected(_)))
+                if request.read_revision.is_none() && !self.rejection_lease.is_valid(context) =>
+            {
+                context.count_event("proxy_rejections_without_lease");
                 self.start_attempt(context, request, true)
             }
             Decision::Respond(response) => self.responder.respond(context, request, response),

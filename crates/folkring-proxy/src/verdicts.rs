@@ -19,6 +19,7 @@ impl Proxy {
         }
         let Some(batch) = self.submitter.take_batch(reply.name) else { return };
         reply.assert_committed_durability();
+        self.rejection_lease.extend_from(context, batch.time);
         self.submitter.observe_leader(context, from, reply.term, from);
         self.grant = reply.grant.or(self.grant);
         self.responder.grant = self.grant.map(|grant| self.submitter.divider.divide_grant(grant));

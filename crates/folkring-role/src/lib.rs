@@ -5,6 +5,7 @@
 pub mod background;
 pub mod context;
 pub mod delay;
+pub mod lease;
 pub mod pacing;
 mod role_machine;
 pub mod time;

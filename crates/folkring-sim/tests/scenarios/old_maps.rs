@@ -6,7 +6,7 @@ use folkring_sim::{MessageFate, SECOND, SimulationConfig};
 use folkring_wire::admin::AdminCommand;
 use folkring_wire::{Message, NodeId, Role};
 
-use crate::fixture::{Fixture, carries_log, expect_commit, run_scenario};
+use crate::fixture::{Fixture, carries_log, expect_commit, expect_rejection, run_scenario};
 
 fn revoke_token(fixture: &mut Fixture) {
     let command = AdminCommand::RevokeToken { token_id: "1".into(), expires_at: u64::MAX };
@@ -150,17 +150,52 @@ fn gateway_that_missed_a_revocation_refuses_a_read_at_a_named_revision() {
     );
 }
 
+/// The gateway is cut off alone, or together with its proxy and a replica of each shard.
 #[test]
-#[should_panic(expected = "a revoked subject got a rejection")]
-fn known_issue_gateway_that_missed_a_revocation_rejects_a_stale_proposal() {
-    let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 1));
-    let (outdated, current) = (fixture.gateways[0], fixture.gateways[1]);
+fn gateway_that_missed_a_revocation_does_not_reject_a_stale_proposal() {
+    for includes_machine in [false, true] {
+        let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 1));
+        let leader_machine = fixture.get_machine(fixture.list_sequencers()[0]);
+        let mut gateways = fixture.gateways.clone();
+        gateways.sort_by_key(|&gateway| fixture.get_machine(gateway) == leader_machine);
+        let (outdated, current) = (gateways[0], gateways[2]);
+        fixture.cancel_first_offer();
+        fixture.run_for(SECOND);
+        while fixture.cluster.collect_counters()["gateway_stale_filtered"] == 0 {
+            expect_rejection(fixture.execute_proposal(Some(outdated)));
+            assert!(fixture.cluster.now < 60 * SECOND, "the gateway never filters");
+        }
+        let machine_id = fixture.get_machine(outdated);
+        match includes_machine {
+            true => fixture.cluster.isolate_machine(machine_id),
+            false => fixture.isolate_node(outdated),
+        }
+        let subject = fixture.proposal.subject.clone();
+        let command = AdminCommand::RevokeSubject { subject, issued_before: u64::MAX };
+        fixture.execute_read(ReadRequest::Admin(command), Some(current)).unwrap();
+        let result = fixture.execute_proposal(Some(outdated));
+        assert!(!matches!(result, WriteResult::Rejected(_)), "a revoked subject got a rejection: {result:?}");
+    }
+}
+
+#[test]
+fn proxy_that_missed_a_revocation_does_not_reject_a_stale_proposal() {
+    let mut config = SimulationConfig::new(0, 3, 1);
+    config.settings.stale_filter_entries = 0;
+    let fixture = &mut Fixture::new(config);
+    let (outdated, current, proxies) =
+        (fixture.gateways[0], fixture.gateways[1], fixture.cluster.list_nodes(Role::Proxy));
     fixture.cancel_first_offer();
-    fixture.run_for(SECOND);
-    fixture.isolate_node(outdated);
-    let subject = fixture.proposal.subject.clone();
-    let command = AdminCommand::RevokeSubject { subject, issued_before: u64::MAX };
+    expect_rejection(fixture.execute_proposal(Some(outdated)));
+    fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+        (envelope.to == outdated || proxies.contains(&envelope.to))
+            && (carries_log(&envelope.message)
+                || matches!(envelope.message, Message::Map(_) | Message::RequestedMap(_)))
+    });
+    let command =
+        AdminCommand::RevokeSubject { subject: fixture.proposal.subject.clone(), issued_before: u64::MAX };
     fixture.execute_read(ReadRequest::Admin(command), Some(current)).unwrap();
     let result = fixture.execute_proposal(Some(outdated));
     assert!(!matches!(result, WriteResult::Rejected(_)), "a revoked subject got a rejection: {result:?}");
+    fixture.assert_branch_reached("proxy_rejections_without_lease");
 }

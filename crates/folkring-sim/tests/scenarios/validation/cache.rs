@@ -185,7 +185,9 @@ fn cancel_that_commits_while_a_page_is_in_flight_is_not_lost() {
             expect_rejection(fixture.execute_write(&proposal, Some(gateway))),
             RejectionReason::OfferClosed
         );
-        assert_eq!(fixture.cluster.get_process_counter(proxy, "proxy_cache_hits"), 1);
+        // The idle proxy has no lease, so it validates again after a round to the leader.
+        assert_eq!(fixture.cluster.get_process_counter(proxy, "proxy_rejections_without_lease"), 1);
+        assert_eq!(fixture.cluster.get_process_counter(proxy, "proxy_cache_hits"), 2);
     });
 }
 
