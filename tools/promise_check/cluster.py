@@ -55,7 +55,7 @@ class LocalCluster:
         if status["exit_status"] != 0:
             raise RuntimeError(f"cluster start failed: {status}")
         token = Path(status["token_file"]).read_text().strip()
-        return Target(status["endpoints"], token, create_token=self.create_trader_token)
+        return Target(status["endpoints"], token, create_token=self.create_trader_token, is_exclusive=True)
 
     def link_archive(self, target: str) -> None:
         """Atomically points the archive's path to `target`, a name in the cluster's directory."""

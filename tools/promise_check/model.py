@@ -167,6 +167,8 @@ class Book:
                 "receive_good": offers[leg_index - 1].give_good,
                 "receive_quantity": legs[leg_index - 1]["quantity"],
                 "proposal_id": proposal["proposal_id"],
+                "give_to_member_id": offers[(leg_index + 1) % len(legs)].member_id,
+                "receive_from_member_id": offers[leg_index - 1].member_id,
             }
             self.apply_fill(offer, revision, legs[leg_index]["quantity"], receipt_fields)
 
@@ -178,6 +180,8 @@ class Book:
             self.terms_revisions.add(revision)
             self.store_offer(replace(offer, version=revision, **parse_terms(body)))
         elif request.kind == "fill":
-            self.apply_fill(offer, revision, body["quantity"], {"receive_quantity": 0, "proposal_id": ""})
+            neighbours = dict.fromkeys(["give_to_member_id", "receive_from_member_id"])
+            receipt_fields = {"receive_quantity": 0, "proposal_id": ""} | neighbours
+            self.apply_fill(offer, revision, body["quantity"], receipt_fields)
         elif offer.status == "OPEN":
             self.store_offer(replace(offer, version=revision, status="CANCELLED"))

@@ -56,10 +56,11 @@ class Exchange:
 
 @dataclass
 class Subscription:
-    """One connection to the feed."""
+    """One connection to the feed, or to the events of `member_id`."""
 
     after_revision: int
     events: list[Json] = field(default_factory=list)
+    member_id: int | None = None
 
 
 @dataclass
@@ -81,6 +82,7 @@ class Record:
     revocations: list[Json] = field(default_factory=list)
     clock_steps: list[tuple[float, float, float]] = field(default_factory=list)
     max_log_loss_count: int = 0
+    controls: list[Json] = field(default_factory=list)
 
     def get_earliest_time(self, timestamp: float) -> float:
         """Returns the lowest Unix time that the cluster's clock can show at the monotonic `timestamp`."""

@@ -23,6 +23,8 @@ class Target:
     tls_context: ssl.SSLContext | None = None
     # Returns a new trader token for a subject. Without it, no revocation is checked.
     create_token: Callable[[str], str] | None = None
+    # Whether no other load uses the cluster, so that the run may halt the market.
+    is_exclusive: bool = False
 
     def open_connection(self, endpoint: str, timeout_s: float) -> http.client.HTTPConnection:
         url = urlsplit(endpoint)

@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import Counter, defaultdict
 
+from .controls import verify_controls
 from .keys import get_key
 from .log_losses import LogLoss, find_log_losses
 from .model import parse_offer, parse_offer_fields
@@ -23,12 +24,13 @@ def verify_record(record: Record) -> Report:
     writes = WriteVerifier(record, report)
     writes.verify_writes()
     verify_times(record, writes)
+    verify_controls(record, writes)
     reads = ReadVerifier(record, writes, log_losses)
     report.check_rule("loops_were_cleared", bool(reads.loops), "no proposal committed")
     for exchange in writes.exchanges:
         reads.check_exchange(exchange)
     for subscription in record.subscriptions:
-        reads.check_subscription(subscription)
+        (reads.check_member_events if subscription.member_id else reads.check_subscription)(subscription)
     return report
 
 
@@ -192,8 +194,25 @@ class ReadVerifier:
             self.check_rule("subscribers_agree", event == first_event, event, first_event)
             self.check_feed_event(event, revision)
 
-    def check_feed_event(self, event: Json, revision: int) -> None:
-        expected = {offer.offer_id: vars(offer) for offer in self.book.changes.get(revision, [])}
+    def check_member_events(self, subscription: Subscription) -> None:
+        member_id, events = subscription.member_id, subscription.events
+        positions = [subscription.after_revision, *(int(event["revision"]) for event in events)]
+        expected = sorted(
+            revision
+            for revision, offers in self.book.changes.items()
+            if positions[0] < revision <= positions[-1]
+            and any(offer.member_id == member_id for offer in offers)
+        )
+        changes = [event for event in events if event["offers"]]
+        actual = [int(event["revision"]) for event in changes]
+        holds = actual == expected and positions == sorted(positions)
+        self.check_rule("member_events_are_gapless", holds, member_id, expected, actual, positions)
+        for event, revision in zip(changes, actual, strict=True):
+            self.check_feed_event(event, revision, member_id)
+
+    def check_feed_event(self, event: Json, revision: int, member_id: int | None = None) -> None:
+        offers = self.book.changes.get(revision, [])
+        expected = {offer.offer_id: vars(offer) for offer in offers if member_id in (None, offer.member_id)}
         changes = [
             change
             for change in map(parse_offer_fields, event["offers"])

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
-from . import requests, revocation
+from . import controls, requests, revocation
 from .record import Exchange, Record, Request, Subscription
 from .timeline import STATUS_REQUEST
 from .transport import NETWORK_ERRORS, RecordingClient, Target
@@ -39,8 +39,8 @@ class Workload:
         self.complete_requests([requests.build_offer_read([1])])
         self.first_revision = self.view.revision
         steps = [self.send_trader_write] * 5 + [self.send_proposal] * 6
-        steps += [self.repeat_write] * 2 + [self.send_read] * 4 + [self.revoke_token]
-        subscribers = [self.resume_feed, self.resume_feed, self.replay_feed]
+        steps += [self.repeat_write] * 2 + [self.send_read] * 4 + [self.revoke_token, self.change_control]
+        subscribers = [self.resume_feed, self.resume_feed, self.replay_feed, self.follow_member]
         with self.run_threads([self.record_status, *(subscribers if self.reads_whole_book else [])]):
             with self.run_threads(steps):
                 inject_faults()
@@ -135,6 +135,12 @@ class Workload:
         # Replicas sync each new map at once, so frequent revocations would hide their delayed syncs.
         time.sleep(client.random.uniform(0, 4))
 
+    def change_control(self, client: RecordingClient) -> None:
+        controls.record_control(client)
+        # Even a short run has each control once.
+        if len(self.record.controls) >= 3:
+            time.sleep(client.random.uniform(0, 4))
+
     def record_status(self, client: RecordingClient) -> None:
         """Keeps the status out of `record.exchanges`, because its revision is not linearizable."""
         client.record = Record([])
@@ -155,9 +161,16 @@ class Workload:
         age_s = client.random.choice(self.revision_ages_s)
         self.follow_feed(client, Subscription(self.view.get_past_revision(age_s)))
 
+    def follow_member(self, client: RecordingClient) -> None:
+        revision = self.view.get_past_revision(client.random.choice(self.revision_ages_s))
+        self.follow_feed(
+            client, Subscription(revision, member_id=client.random.choice(self.record.member_ids))
+        )
+
     def follow_feed(self, client: RecordingClient, subscription: Subscription) -> bool:
         """Follows the feed of a random gateway for a few seconds. Returns false if its position expired."""
-        path = f"/v1/changes?after_revision={subscription.after_revision}"
+        resource = f"members/{subscription.member_id}/events" if subscription.member_id else "changes"
+        path = f"/v1/{resource}?after_revision={subscription.after_revision}"
         endpoint = client.random.choice(self.target.endpoints)
         deadline = time.monotonic() + client.random.uniform(0.5, 4)
         with suppress(*NETWORK_ERRORS), closing(self.target.open_connection(endpoint, 3)) as connection:

@@ -308,7 +308,31 @@ pub struct SnapshotPage {
     pub is_last: bool,
 }
 
-/// Attempts and reads may be recorded in any order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Control {
+    Halt,
+    /// The command cancels the member's offers, so record it also as an [`Attempt`] of [`Operation::CancelAll`].
+    Suspension {
+        member_id: u64,
+    },
+    OpenOfferQuota {
+        limit: u64,
+    },
+}
+
+/// A period in which `control` was certainly in force. The check starts at the first linearizable read or acknowledged write
+/// that was sent in the period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restriction {
+    pub control: Control,
+    pub acknowledged_at_us: u64,
+    /// When the first attempt to lift or change the control was sent, or the end of the run.
+    pub lifted_at_us: u64,
+}
+
+/// Attempts, reads and restrictions may be recorded in any order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(clippy::large_enum_variant, reason = "boxing would allocate for each recorded request")]
@@ -316,4 +340,5 @@ pub enum Event {
     Attempt(Attempt),
     Feed(FeedEvent),
     Read(Read),
+    Restriction(Restriction),
 }

@@ -20,10 +20,12 @@ pub(crate) enum BlockKind {
     Feed,
     Read,
     Header,
+    Restriction,
 }
 
 impl BlockKind {
-    pub(crate) const ALL: [Self; 4] = [Self::Attempt, Self::Feed, Self::Read, Self::Header];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Attempt, Self::Feed, Self::Read, Self::Header, Self::Restriction];
 }
 
 pub(crate) fn encode_block_prefix(kind: BlockKind, payload: &[u8]) -> [u8; BLOCK_PREFIX_LENGTH] {

@@ -9,6 +9,7 @@
 //! 4. `replay`: each acknowledged write was valid under `rules` and is whole at its revision, and each read
 //!    equals the book at its revision. `keys` adds that each put found the latest offer of its key.
 //! 5. `causes`: every other transaction is the whole effect of a distinct unresolved request.
+//! 6. `restrictions`: no transaction contradicts a halt, a suspension or a quota.
 //!
 //! With many machines, each runs [`summarize_files`] on its own history, and one runs [`merge_summaries`].
 
@@ -29,6 +30,7 @@ mod replay;
 mod report;
 mod request_key;
 mod requests;
+mod restrictions;
 mod rules;
 mod subscribers;
 mod summary;

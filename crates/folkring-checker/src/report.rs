@@ -41,6 +41,12 @@ pub enum ViolationKind {
     FeedFork,
     /// A key had two open offers, or a put created an offer although it had to find the key's closed one.
     DuplicateKey,
+    /// Something other than a cancel or an expiry changed an offer during a halt.
+    HaltIgnored,
+    /// A suspended member had an open offer.
+    SuspensionIgnored,
+    /// A post left its member with more open offers than the quota allows.
+    QuotaExceeded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ use crate::reads::index_reads;
 use crate::replay::{ReplayInput, replay_feed};
 use crate::report::{Report, ViolationKind};
 use crate::requests::{UnresolvedWrite, check_requests, is_cancel_all};
+use crate::restrictions::check_restrictions;
 use crate::subscribers::check_subscribers;
 use crate::timeline::Timeline;
 use crate::{Error, FORMAT_VERSION};
@@ -75,6 +76,7 @@ impl Summary {
             reads,
             timelines: &timelines,
         };
+        check_restrictions(input, &mut report)?;
         let mut causes = collect_causes(input, &mut report)?;
         let mut chunk_digests = Vec::new();
         if partition == Partition::WHOLE {

@@ -62,6 +62,12 @@ impl Timeline {
         self.observations[..earlier_count].last().map_or(0, |point| point.revision)
     }
 
+    /// The lowest revision above which nothing had committed at `time_us`. Requires [`Self::compact_points`].
+    pub fn find_later_bound(&self, time_us: u64) -> Option<u64> {
+        let index = self.bounds.partition_point(|point| point.time_us <= time_us);
+        self.bounds.get(index).map(|point| point.revision)
+    }
+
     pub fn check_order(&mut self, report: &mut Report) {
         self.compact_points();
         for &Point { time_us, revision } in &self.bounds {

@@ -50,6 +50,7 @@ impl<W: Write> HistoryWriter<W> {
             Event::Attempt(attempt) => self.record_attempt(attempt),
             Event::Feed(event) => self.record_feed_event(event),
             Event::Read(read) => self.record_read(read),
+            Event::Restriction(restriction) => self.append_value(BlockKind::Restriction, restriction),
         }
     }
 

@@ -70,6 +70,8 @@ pub enum FaultKind {
     ClockStart,
     /// An operator changes the counts of stripes and cache partitions.
     LayoutChange,
+    /// An operator halts the market, suspends a member or sets a quota for a short time.
+    Control,
 }
 
 #[derive(Debug)]
@@ -215,6 +217,7 @@ impl FaultInjector {
                 clients.submit_read(cluster, ReadRequest::Admin(command), None);
             }
             FaultKind::LayoutChange => simulation.request_random_width(),
+            FaultKind::Control => simulation.start_random_control(duration),
             // Undetected corruption could be on the only replica that has a transaction.
             FaultKind::LostLog if self.damaged_machine.is_some_and(|(_, time)| time == Microseconds::MAX) => {
             }

@@ -9,6 +9,7 @@ mod clients;
 mod cluster;
 mod committed_log;
 mod config;
+mod controls;
 mod failover;
 mod faults;
 mod history;

@@ -6,6 +6,7 @@ use folkring_wire::query::{Scan, ScanTable};
 use folkring_wire::{NodeId, ShardId};
 use rand::RngExt;
 
+use crate::controls::ControlPeriod;
 use crate::{Clients, Cluster, MILLISECOND, Microseconds, RequestIndex, SECOND, SimulationConfig, Workload};
 
 /// The virtual time after which [`Simulation::wait_until`] fails.
@@ -15,6 +16,7 @@ pub struct Simulation {
     pub cluster: Cluster,
     pub clients: Clients,
     pub workload: Workload,
+    pub(crate) control_period: Option<ControlPeriod>,
 }
 
 impl Simulation {
@@ -23,7 +25,7 @@ impl Simulation {
         let mut cluster = Cluster::new(config);
         let mut clients = Clients::default();
         clients.add_subscriber(&mut cluster);
-        Self { workload: Workload::new(cluster.random.random()), cluster, clients }
+        Self { workload: Workload::new(cluster.random.random()), cluster, clients, control_period: None }
     }
 
     /// Runs the next event, unless it is later than `deadline`. Returns whether it ran.
@@ -40,6 +42,7 @@ impl Simulation {
         }
         while let Some((gateway, output)) = self.cluster.gateway_outputs.pop_front() {
             self.clients.handle_output(&mut self.cluster, gateway, output);
+            self.advance_control();
         }
         true
     }
@@ -47,6 +50,7 @@ impl Simulation {
     pub fn run_for(&mut self, duration: Microseconds) {
         let deadline = self.cluster.now + duration;
         while self.run_next_event(deadline) {}
+        self.advance_control();
     }
 
     /// Submits `request_count` random requests, one per `interval`.
@@ -174,6 +178,7 @@ impl Simulation {
         self.wait_until_healthy();
         self.wait_until("slot moves are complete", |simulation| simulation.cluster.map.slot_moves.is_empty());
         self.clients.retry_policy = Default::default();
+        self.lift_control();
         // These posts also pass every future revision that the workload has named.
         self.post_offers(self.cluster.map.shards.len().max(4));
         self.resolve_requests();
@@ -228,7 +233,10 @@ impl Simulation {
                     last_result,
                     Some((WriteResult::Refused(folkring_book::Refusal::ExpiryUnconfirmed { .. }), _))
                 );
-                !(is_repetition && is_expiry_unconfirmed && self.cluster.may_have_time_jump())
+                // A front end would refuse the token.
+                let is_revoked =
+                    self.cluster.map.is_authorization_outdated(Default::default(), &state.request.subject);
+                !is_repetition || !(is_revoked || is_expiry_unconfirmed && self.cluster.may_have_time_jump())
             });
             let unresolved: Vec<_> =
                 states.map(|state| (state.result.clone(), state.request.clone())).collect();

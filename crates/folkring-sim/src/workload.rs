@@ -15,7 +15,7 @@ use crate::{Clients, Cluster, Random, committed_log::CommittedLog};
 
 const GOOD_COUNT: u32 = 3;
 /// Random requests leave the offers of higher member ids alone, so that scenarios can use those.
-const MEMBER_COUNT: u64 = 16;
+pub(crate) const MEMBER_COUNT: u64 = 16;
 
 pub struct Workload {
     random: Random,

@@ -111,6 +111,7 @@ def find_loop_event(record: Record) -> tuple[list[Json], Json]:
     return next(
         (subscription.events, event)
         for subscription in record.subscriptions
+        if not subscription.member_id
         for event in subscription.events[:-1]
         if event["revision"] in revisions and event["offers"]
     )
@@ -168,6 +169,21 @@ def forget_key(record: Record) -> None:
     lookup.http_status, lookup.response = 404, {"reason": "NOT_FOUND"}
 
 
+def extend_halt(record: Record) -> None:
+    next(period for period in record.controls if period["name"] == "halt")["revision"] = 0
+
+
+def exceed_open_offer_limits(record: Record) -> None:
+    for period in record.controls:
+        period["open_offer_count"] = period.get("limit", 0) + 1
+
+
+def skip_member_events(record: Record) -> None:
+    for subscription in record.subscriptions:
+        if subscription.member_id:
+            subscription.events[:] = [event | {"offers": []} for event in subscription.events]
+
+
 def lose_log_without_operator(record: Record) -> None:
     record.max_log_loss_count = 0
 
@@ -186,6 +202,10 @@ def lose_last_acknowledged_post_with_log(record: Record) -> None:
 
 
 SEEDED_VIOLATIONS: dict[str, Callable[[Record], None]] = {
+    "halt_allows_only_cancels": extend_halt,
+    "suspension_limits_open_offers": exceed_open_offer_limits,
+    "quota_limits_open_offers": exceed_open_offer_limits,
+    "member_events_are_gapless": skip_member_events,
     "fill_stream_is_gapless": skip_streamed_fill,
     "put_finds_offer_of_key": create_second_offer_for_key,
     "key_lookup_matches_book": forget_key,
@@ -223,7 +243,7 @@ class VerifierTest(ClusterCase):
                 injector.inject_faults(["kill_leader"], duration_s=0.1)
                 kinds = ("propose", "cancel", "lookup", "put", "offer_by_key")
                 counts = [len(list_successes(record, kind)) for kind in kinds]
-                if min(counts) >= 10 and record.revocations:
+                if min(counts) >= 10 and record.revocations and len(record.controls) >= 3:
                     return
 
         Workload(self.target, record, seed=1, interval_s=0.03, reads_whole_book=True).run_with_faults(

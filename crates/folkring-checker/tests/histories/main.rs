@@ -6,6 +6,7 @@ mod files;
 mod generations;
 mod initial_book;
 mod keys;
+mod restrictions;
 mod valid;
 mod violations;
 

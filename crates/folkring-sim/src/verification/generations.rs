@@ -39,6 +39,7 @@ pub(super) fn renumber_event(log: &CommittedLog, event: &mut Event) {
             revisions.extend(transaction.offers.iter_mut().map(|offer| &mut offer.version));
         }
         Event::Feed(_) => unreachable!("simulated subscribers record whole transactions"),
+        Event::Restriction(_) => {}
         Event::Read(read) => {
             revisions.push(&mut read.revision);
             revisions.extend(read.offers.iter_mut().map(|offer| &mut offer.version));

@@ -7,6 +7,7 @@ mod budget;
 mod cancels;
 mod catch_up;
 mod consensus;
+mod controls;
 mod corruption;
 mod disks;
 mod elasticity;
