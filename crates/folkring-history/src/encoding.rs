@@ -339,3 +339,42 @@ impl<'a> EntryWriter<'a> {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use folkring_book::{Good, MemberId};
+    use folkring_storage::{FileSystem, MemoryFileSystem};
+
+    use super::*;
+
+    fn compute_fill_hash(proposal_id: &[u8], receive_quantity: u64, neighbours: Option<Neighbours>) -> u64 {
+        let file_system: Arc<dyn FileSystem> = Arc::new(MemoryFileSystem::new(0));
+        let mut store = HistoryStore::open(&file_system, &Default::default(), Default::default()).unwrap();
+        let (mut hashes, offer_id) = (SlotHashes::default(), OfferId(4096));
+        let fill = Fill {
+            offer_id,
+            version: Revision(1),
+            member_id: MemberId(1),
+            give_good: Good(1),
+            give_quantity: 1,
+            receive_good: Good(2),
+            receive_quantity,
+        };
+        let mut writer = EntryWriter::new(&mut store, &mut hashes, 1);
+        writer.revision = Revision(2);
+        writer.insert_fill(&fill, Some(proposal_id), neighbours);
+        hashes.0[offer_id.slot().index()].compute_hash(0)
+    }
+
+    #[test]
+    fn replicas_of_different_releases_have_the_same_hash_of_a_fill() {
+        let neighbours = Some(Neighbours { give_to: MemberId(2), receive_from: MemberId(3) });
+        for proposal_id in [&[UUID_VARIANT_INDEX; 17][..], &[1, 1, b'a']] {
+            let earlier_hash = compute_fill_hash(proposal_id, 5, None);
+            assert_eq!(compute_fill_hash(proposal_id, 5, neighbours), earlier_hash);
+            assert_ne!(compute_fill_hash(proposal_id, 6, neighbours), earlier_hash);
+        }
+    }
+}

@@ -127,3 +127,22 @@ async fn save_ledgers(path: Arc<Path>, mut ledgers: watch::Receiver<Arc<Ledger>>
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// From `cluster-format-4-power-loss.tar.gz`.
+    const FIRST_LEDGER: &str = "02630000006807674e010561646d696e07000000000000000000000000000000000000000000\
+        0000000000000000000000000002040100000000000000000000ed63041920272e000703109ac1a0dcabba8d93790111c48a\
+        bda8f4af9081a0010012a8dbe884a7eee5b51400";
+
+    #[test]
+    fn reads_the_file_of_an_earlier_release() {
+        let parse_byte = |index| u8::from_str_radix(&FIRST_LEDGER[index..index + 2], 16).unwrap();
+        let bytes = Vec::from_iter((0..FIRST_LEDGER.len()).step_by(2).map(parse_byte));
+        let mut ledger = Ledger::default();
+        assert!(decode_frames(&bytes, |value: FirstLedger| ledger = value.into()).is_ok());
+        assert_eq!((ledger.event_count, ledger.totals.fleets.len()), (7, 1));
+    }
+}

@@ -118,6 +118,7 @@ fn clears_loop_and_finds_it_by_any_id() {
     let expected_fill = json!({
         "offer_id": offers[0]["offer_id"], "version": offers[0]["version"], "member_id": offers[0]["member_id"],
         "give_good": 0, "give_quantity": "5", "receive_good": 2, "receive_quantity": "5",
+        "give_to_member_id": offers[1]["member_id"], "receive_from_member_id": offers[2]["member_id"],
     });
     assert_eq!(result["receipt"]["fills"][0], expected_fill);
     assert_eq!(api.post("/v1/proposals", &proposal).expect_success(), result);
