@@ -38,6 +38,12 @@ def test_command_line_manual() -> None:
     assert b"autumn" in output
 
 
+def test_controls_manual(client: Client) -> None:
+    subprocess.run(["bash", "-ec", read_examples("controls.md", "sh")], check=True, timeout=120)
+    assert client.get_controls().suspended_member_ids == (23,)
+    client.resume_member(23)
+
+
 def test_readme_and_backup_manual(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
     script = re.sub(r"(?m)^(cargo|scripts/).*", "", read_examples("../README.md", "sh"))
