@@ -92,6 +92,12 @@ impl Order {
         Self::is_order(transactions).then(|| decode_value(&transactions[1..]))
     }
 
+    /// The size of the bodies that the `transactions` of an entry name.
+    pub fn count_body_bytes(transactions: &[u8]) -> usize {
+        Self::decode(transactions)
+            .map_or(0, |order| order.bodies.iter().map(|body| body.name.byte_count as usize).sum())
+    }
+
     pub fn encode(&self) -> Bytes {
         encode_value(&(ORDER_MARKER, self)).into()
     }

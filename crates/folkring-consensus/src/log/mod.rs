@@ -88,6 +88,8 @@ struct IndexPoint {
     state: AppliedState,
     position: Option<LogPosition>,
     applied_at: Instant,
+    /// The value of [`EntryLog::body_bytes`] after that entry.
+    body_bytes: u64,
 }
 
 /// The first index of each term, in ascending order.
@@ -116,6 +118,8 @@ pub struct EntryLog {
     /// Never empty. The log starts after the first point.
     index_points: VecDeque<IndexPoint>,
     unindexed_bytes: usize,
+    /// The total size of the bodies that the entries applied by this process name.
+    body_bytes: u64,
     slices: Arc<RetainedSlices>,
     /// Consecutive slices after the retained ones, from a witness.
     copied_hints: Arc<RetainedSlices>,
@@ -247,7 +251,8 @@ impl EntryLog {
         self.terms = TermIndex(vec![(state.index(), state.term)]);
         self.positions.push_position(state.position);
         (self.applied, self.slices, self.copied_hints) = (state.clone(), slices, Arc::default());
-        self.index_points = VecDeque::from([IndexPoint { state, position, applied_at }]);
+        self.index_points =
+            VecDeque::from([IndexPoint { state, position, applied_at, body_bytes: self.body_bytes }]);
     }
 
     fn discard_entries_from(&mut self, index: u64) {
@@ -277,7 +282,9 @@ impl EntryLog {
         let batch = self.applied.apply_entry(entry, header);
         self.positions.push_position(batch.position);
         self.unapplied_bytes -= entry.count_bytes();
-        self.unindexed_bytes += entry.count_bytes();
+        let body_bytes = folkring_wire::order::Order::count_body_bytes(&entry.transactions);
+        self.body_bytes += body_bytes as u64;
+        self.unindexed_bytes += entry.count_bytes() + body_bytes;
         // A point at each map lets `find_map_after` answer without a read.
         if self.unindexed_bytes >= context.settings.sequencer_segment_bytes / INDEX_POINTS_PER_SEGMENT
             || matches!(batch.control, Some(folkring_wire::batch::Control::Map(_)))
@@ -301,6 +308,7 @@ impl EntryLog {
             state: self.applied.clone(),
             position,
             applied_at: context.now,
+            body_bytes: self.body_bytes,
         });
     }
 

@@ -225,8 +225,7 @@ impl EntryLog {
 
 /// The bytes that `entry` adds to a reply. The bodies of an order count half, because a log server's reply takes longer.
 fn count_reply_bytes(entry: &LogEntry) -> usize {
-    let bodies = Order::decode(&entry.transactions).unwrap_or_default().bodies;
-    entry.count_bytes() + bodies.iter().map(|body| body.name.byte_count as usize / 2).sum::<usize>()
+    entry.count_bytes() + Order::count_body_bytes(&entry.transactions) / 2
 }
 
 fn read_reply(

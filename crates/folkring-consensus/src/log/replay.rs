@@ -67,6 +67,7 @@ impl EntryLog {
             index_points: VecDeque::new(),
             copied_hints: Default::default(),
             unindexed_bytes: 0,
+            body_bytes: 0,
             slices: Default::default(),
             terms: Default::default(),
             cache: VecDeque::new(),

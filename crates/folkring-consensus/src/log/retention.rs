@@ -110,22 +110,27 @@ impl EntryLog {
 
     fn select_truncation_point(&self, context: &Context) -> Option<IndexPoint> {
         let settings = &context.settings;
-        let max_bytes = self.retention.max_bytes_on_full_disk.unwrap_or(u64::MAX).min(settings.max_log_bytes);
+        let max_own_bytes = self.retention.max_bytes_on_full_disk.unwrap_or(u64::MAX);
         let resume_indexes =
             self.applied.map.list_shards().map(|shard_id| self.applied.get_resume_indexes(shard_id));
         let resume_index = resume_indexes.map(|indexes| indexes.all_replicas).min()?;
         let max_index = self.durable_commit_index.min(self.find_sliceable_end());
         let point_count = self.index_points.partition_point(|point| {
-            let later_bytes = self.count_bytes_after(point);
+            // The log servers retain the bodies for as long as the leader retains their entries.
+            let own_bytes = self.count_bytes_after(point);
+            let later_bytes = own_bytes + self.body_bytes - point.body_bytes;
             let is_expired = point.applied_at + settings.revision_retention() <= context.now;
             let is_needed = point.state.index() > resume_index && later_bytes < settings.replica_log_bytes;
             point.state.index() <= max_index
                 && point.state.position.revision <= self.retention.stable_revision
-                && (later_bytes > max_bytes || (is_expired && !is_needed))
+                && (own_bytes > max_own_bytes
+                    || later_bytes > settings.max_log_bytes
+                    || (is_expired && !is_needed))
         });
         let point = self.index_points.get(point_count.checked_sub(1)?)?;
         let released_bytes =
-            self.log.count_bytes_from(LogPosition::default()).saturating_sub(self.count_bytes_after(point));
+            self.log.count_bytes_from(LogPosition::default()).saturating_sub(self.count_bytes_after(point))
+                + (point.body_bytes - self.index_points[0].body_bytes);
         let is_worthwhile = released_bytes >= settings.sequencer_segment_bytes as u64 && point_count > 1;
         (is_worthwhile && context.now >= self.retention.next_checkpoint_at).then(|| point.clone())
     }

@@ -369,3 +369,25 @@ fn unordered_body_stays_until_the_horizon_has_passed_it() {
         assert_eq!(count_copies(fixture, name), 3);
     });
 }
+
+/// The orders of this run are smaller than the limit, and their bodies are larger.
+#[test]
+fn bodies_count_toward_the_log_that_is_retained_for_a_dead_replica() {
+    let configure = |config: &mut SimulationConfig| {
+        use_one_stripe_with_short_retention(config);
+        config.settings.replica_log_bytes = 100_000;
+    };
+    run_configured_scenario(configure, |fixture| {
+        let dead_replica = fixture.get_replicas()[0];
+        fixture.cluster.crash_node(dead_replica, CrashKind::PowerLoss);
+        fixture.run_workload(20, 10 * MILLISECOND);
+        let name = commit_body(fixture).name;
+        for _ in 0..50 {
+            fixture.submit_expiring_offers(100, 3_600 * SECOND, 0);
+            fixture.run_for(100 * MILLISECOND);
+        }
+        let leader = fixture.list_sequencers()[0];
+        assert!(fixture.cluster.get_process_counter(leader, "sequencer_log_bytes") < 100_000);
+        assert_eq!(count_copies(fixture, name), 0);
+    });
+}
