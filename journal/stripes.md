@@ -1,0 +1,102 @@
+# Stripes in the product
+
+## Problem
+
+The leader and each follower handled every byte of the log, so 300 one-core servers saturated between scales 6 and 10. [The experiment](striped-log.md) showed that stripes move
+that limit, and [the skeleton](wide-skeleton.md) that one slow log server ruins them. [The design](wide-path-design.md#3-stripes) specified the path. This page records where the product
+differs from it, and what we measured. [Architecture](../docs/architecture.md#stripes) describes the result.
+
+## Where the product is simpler than the design
+
+| Design | Product | Why |
+|---|---|---|
+| The leader chooses the carrier, and a peer takes over after two entries. | **The proxy names the carrier of each body.** | The proxy needs a way around a whole stripe anyway. One [route selector](standing-alternatives.md) now covers a slow carrier, a lost verdict, a stripe without a majority and the inline path. A server confirms to one peer instead of two. |
+| The carrier reads the verdicts from the committed order, and `FetchVerdicts` covers a lost one. | The leader sends them to the carrier, which forwards them. It answers each copy of a batch. | The verdicts do not wait for a follower, and the leader's queue is unchanged. The outcomes, 2 bytes per candidate, leave the leader twice. |
+| Each order states the horizon, and the leader pushes `LogStart`. | A log server asks for *bounds*: no entry after `last_index` names a body from before `horizon`. | It works while the cluster is idle or inline. The statement needs no commit, because a body is valid in one term only and a new leader starts with a horizon above every committed index. **The model has the committed horizon, not this rule.** |
+| Every entry is an order with an `inline_stripe`. | An entry without bodies stays plain, and every stripe publishes it. | No stripe must be chosen as healthy, and widening needs no other format. While *all* batches are inline, a consumer receives the log once per open stripe. |
+| A consumer fetches each stripe's part of old entries. | **The sequencer forwards a read that meets an order to one log server**, which fetches all bodies. | Replicas, gateways, witnesses and backups read as before. The same read rebuilds an entry whose stripe is lost, from the proxy's copy. |
+| `FetchPart` for a late part | The consumer's second subscription, which starts early when another stripe has shown that the entry exists | It is the mechanism that every subscriber has. |
+| A failed disk is reopened. | The node stops, and its supervisor restarts it. | Its consumers and proxies fail over anyway. |
+
+A part states its stripes in `Control::Part`, so the stored `CommittedBatch` is unchanged. In return, the leader puts no control on an entry with bodies.
+
+A proxy's `base_index` comes from its last verdict. If that is older than a health interval, the batch goes inline. So an idle cluster has the inline latency, and no body is refused for its age.
+
+## Slow and lost machines
+
+`cargo test -p folkring-sim overload::stripes -- --nocapture` runs 4,000 writes/s on 60 simulated machines with two stripes and a tick of 5 ms. The p99 is 22 ms before each fault,
+and 22 to 24 ms from the second second on. Cells have the p99 in ms of the writes that start in the first second. Each column includes the changes to its left. It is one seed, without CPU costs.
+
+| Fault | First version | With the [shared rule](standing-alternatives.md)'s switch and early subscription | With the late sync in the probe, and reads only on live servers |
+|---|---|---|---|
+| The carrier pauses | Never recovers | 23 | 23 |
+| The carrier's packets are 60 ms late | 143 | 142 | 142 |
+| Two servers of different stripes and zones pause | 99 | 23 | 23 |
+| Their packets are 60 ms late | 82 | 26 | 26 |
+| Both peers of the carrier pause | Never recovers | 294 | 90 |
+| The carrier and one peer pause | | 25 | 25 |
+| A whole stripe pauses | Never recovers | 1,255 | 267 |
+| The leader pauses | 64 | 62 | 62 |
+
+A steady delay is the weakest case. The verdicts keep arriving, so nothing is late, and only the periodic probes move the proxy, after about half a second.
+A whole stripe costs one `stream_timeout`, because a consumer asks another stripe to build an entry only when the entry's own is silent. Under overload every stripe is late, and those reads would multiply it.
+
+## Cost
+
+On 100 one-core servers at scale 7, at `a3b1833c` or shortly before it, in single runs of 30 s with a burst:
+
+| | Inline | Two stripes |
+|---|---|---|
+| Cleared p50; p99 of the whole run, in ms | 230; 1,570 | 84; 786 |
+| p99 per second outside the burst | | 140 to 215 |
+| The leader's busy share | 65% | 39% |
+| A log server, median of 6 | | 47%: 13 compute, 5 system calls, 29 network; 2,290 packets/s and 34 MB/s |
+
+The six proxies were the limit in both. They hedged 1.1% of their bodies and changed a carrier once, and 5 of about 22,000 stored copies had to be fetched.
+
+On a shared 32-core host at scale 1, three machines had two stripes, with 26,700 and 12,800 candidates/s. Those are shares of one core, from `/proc` over 10 s:
+
+| | Bodies in | Two proxies' stripe | One proxy's stripe |
+|---|---|---|---|
+| Carrier | 65 bytes per candidate | 11.1% | 5.4% |
+| Each other server | The same | 7.0% | 4.5% |
+
+In the busier carrier's profile, `extract_keys` and `append_transactions` had 5% each, which is about 200 ns per candidate each. Wake-ups, packets and syncs took most of the rest. So a log server's
+cost follows its bytes and peers rather than its candidates, and more stripes lower it only slowly: with four instead of two, the log servers of the real cluster were 39% busy.
+
+## Guards
+
+We removed each guard in turn. The scenarios are in [`stripes.rs`](../crates/folkring-sim/tests/scenarios/stripes.rs) and [`overload/stripes.rs`](../crates/folkring-sim/tests/scenarios/overload/stripes.rs).
+
+| Without | This fails |
+|---|---|
+| The sync before a confirmation; the second confirmation | `body_that_only_one_server_has_synced_is_not_ordered` |
+| Proceeding without the third | `no_write_waits_for_one_stalled_disk` |
+| The term in a body | `keys_of_an_earlier_term_are_not_certified` |
+| The refusal before the horizon | `delayed_keys_are_refused_once_their_body_may_be_deleted` |
+| Deleting only before a horizon | `unordered_body_stays_until_the_horizon_has_passed_it` |
+| Deleting only after the truncation | `replica_catches_up_from_the_bodies_after_every_node_has_lost_power` |
+| The refill before health | `log_server_with_an_old_disk_is_healthy_only_after_its_refill` |
+| The horizon before health | `body_is_not_ordered_after_its_servers_have_lost_their_disks_in_turn` |
+| The proxy's copy | `proxy_supplies_an_ordered_body_whose_stripe_is_lost` |
+| Waiting for every named part | `machine_logs_report_no_entry_that_lacks_a_part` |
+| Skipping the stripes that an entry does not name | `paused_stripe_costs_at_most_400_ms` |
+| Counting bodies in the log's limits | `bodies_count_toward_the_log_that_is_retained_for_a_dead_replica` |
+
+No scenario shows that a body's name needs its hash, or that a part depends only on its entry. `build_part` has no other argument.
+
+## Faults that the first version had
+
+- **A proxy hedged, but never left a paused carrier.** Each answered hedge made the next body the oldest, which restarted the wait. The scenarios with one write at a time passed; only an open-loop load showed it.
+- **A leader's failure cost 344 ms instead of 66.** With up to three storage groups, machine logs report straight to the leader. The new one announced itself only to its own subscribers, so they kept reporting to the old one.
+- **A read for the feed adds the fill horizon to each entry,** which broke the assertion that an order has no control.
+- **The sequencers' limits counted only orders,** which are about a twentieth of their bodies. One dead replica would have kept some 20 GiB on the log servers.
+
+We found the first three by running the inline scenarios with `FOLKRING_WIDTH=2,0`.
+
+## Not done
+
+- A log server builds whole entries for a catch-up read, although a replica needs one slice, and that work is not paced as background work. We have not measured a catch-up above scale 1.
+- Slices for caches are not projected.
+- Each stripe's servers merge the reports of some machine logs, so the leader hears up to three collectors per stripe.
+- A proxy's stripe follows from its rank, not from its load. Three proxies on two stripes load one of them twice as much.
