@@ -98,6 +98,10 @@ impl Connection {
             "get_trader_statistics" => {
                 Call::new(async move { encode_json(client.get_fleet_statistics().await?.traders) })
             }
+            "get_fleet_conduct" => {
+                let revision_count = decode_json(request)?;
+                Call::new(async move { encode_json(client.get_fleet_conduct(revision_count).await?) })
+            }
             "wait_for_receipts" => {
                 let mut follower = client.follow_receipts(decode_json(request)?);
                 Call::new(async move {

@@ -5,6 +5,7 @@
 
 mod book_follower;
 mod client;
+mod conduct;
 mod connection;
 mod controls;
 mod error;
@@ -24,6 +25,7 @@ mod writer;
 
 pub use book_follower::BookUpdate;
 pub use client::{Client, ClientOptions, ClientStatistics, EndpointSource, ResultHandler, WriteObserver};
+pub use conduct::FleetConduct;
 pub use connection::{Connector, CredentialSource, Stub};
 pub use error::{Error, Result};
 pub use feed::Feed;

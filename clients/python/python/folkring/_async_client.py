@@ -13,6 +13,7 @@ from ._models import (
     Controls,
     FillPage,
     FillStreamPage,
+    FleetConduct,
     FleetStatistics,
     KeyedOffer,
     OfferPage,
@@ -98,6 +99,9 @@ class AsyncClient:
 
     async def get_fleet_statistics(self) -> list[FleetStatistics]:
         return await self._calls.get_fleet_statistics().run_async()
+
+    async def get_fleet_conduct(self, revision_count: int = 100_000) -> list[FleetConduct]:
+        return await self._calls.get_fleet_conduct(revision_count).run_async()
 
     async def get_trader_statistics(self) -> list[TraderStatistics]:
         return await self._calls.get_trader_statistics().run_async()

@@ -15,6 +15,7 @@ from ._models import (
     Controls,
     FillPage,
     FillStreamPage,
+    FleetConduct,
     FleetStatistics,
     KeyedOffer,
     OfferPage,
@@ -170,6 +171,9 @@ class CallFactory:
 
     def get_fleet_statistics(self) -> JsonCall[list[FleetStatistics]]:
         return self._prepare_read("get_fleet_statistics", None, list[FleetStatistics])
+
+    def get_fleet_conduct(self, revision_count: int) -> JsonCall[list[FleetConduct]]:
+        return self._prepare_read("get_fleet_conduct", revision_count, list[FleetConduct])
 
     def get_trader_statistics(self) -> JsonCall[list[TraderStatistics]]:
         return self._prepare_read("get_trader_statistics", None, list[TraderStatistics])

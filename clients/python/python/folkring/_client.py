@@ -12,6 +12,7 @@ from ._models import (
     Controls,
     FillPage,
     FillStreamPage,
+    FleetConduct,
     FleetStatistics,
     KeyedOffer,
     OfferPage,
@@ -104,6 +105,10 @@ class Client:
     def get_fleet_statistics(self) -> list[FleetStatistics]:
         """Return the caller's win rate, rejection reasons and feed lag; an admin gets every fleet's."""
         return self._calls.get_fleet_statistics().run_blocking()
+
+    def get_fleet_conduct(self, revision_count: int = 100_000) -> list[FleetConduct]:
+        """Describe how each fleet's loops in the last `revision_count` revisions treated the members."""
+        return self._calls.get_fleet_conduct(revision_count).run_blocking()
 
     def get_trader_statistics(self) -> list[TraderStatistics]:
         """Return the caller's write counts; an admin gets every trader's."""

@@ -210,6 +210,21 @@ class FleetStatistics(Struct, frozen=True):
     feed_stream_count: int
 
 
+class FleetConduct(Struct, frozen=True):
+    """How a fleet's loops divide their surplus, and the size of its fills. docs/solver.md has the details."""
+
+    subject: str
+    loop_count: int
+    measured_loop_count: int
+    evenness: float | None
+    median_gain: float | None
+    at_limit_share: float | None
+    top_member_id: int
+    top_member_share: float
+    median_fill_quantity: int
+    median_fill_share: float | None
+
+
 class TraderStatistics(Struct, frozen=True):
     """The writes of one token subject, summed over all gateways and their restarts."""
 
