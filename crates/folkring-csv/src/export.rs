@@ -29,9 +29,9 @@ const FILL_COLUMN_NAMES: [&str; 13] = [
     "receive_good",
     "receive_quantity",
     "committed_at",
-    "offer_ref",
     "give_to_member_id",
     "receive_from_member_id",
+    "offer_ref",
 ];
 
 /// Collects offers before writing them, because an optional column appears only if some offer needs it.
@@ -189,8 +189,8 @@ pub async fn export_fills(
                 (fill.revision, escape_text(&fill.proposal_id), fill.offer_id, fill.version, fill.member_id),
                 (fill.give_good, fill.give_quantity, fill.receive_good, fill.receive_quantity),
                 fill.committed_at.and_then(|time| time.to_unix_ms()).map(format_time),
-                offer_ref,
                 (fill.give_to_member_id, fill.receive_from_member_id),
+                offer_ref,
             ))?;
         }
         fill_count += page.fills.len() as u64;
