@@ -265,7 +265,12 @@ impl Consensus {
                     self.may_delay_response = false;
                 }
             }
-            Body::AcceptDisk if is_for_this_incarnation => self.recovery.accept_disk(context, sender.log_end),
+            // Another leader's generation may have acknowledged writes since the sender built its own.
+            Body::AcceptDisk
+                if is_for_this_incarnation && self.get_leader().is_none_or(|leader| leader == from) =>
+            {
+                self.recovery.accept_disk(context, sender.log_end)
+            }
             Body::RequestLeadership => _ = self.begin_handover(context, sender.raft_id),
             Body::Hello => self.report_superseded_id(context, sender),
             Body::Membership { index, membership } => self.adopt_successor_id(context, index, membership),

@@ -9,6 +9,8 @@
 //! them into the snapshot with which a new [`LogGeneration`] starts. Nothing changes before that snapshot is complete, and
 //! the replicas have stored their parts of it through a `reservation`.
 //!
+//! The leader of a striped log runs the same recovery when a body is lost, but always starts a new generation.
+//!
 //! The replicas are used only through [`RecoveryRequest`]. See `journal/log-recovery.md`.
 
 mod coverage;
@@ -36,19 +38,28 @@ use folkring_wire::recovery::{
 };
 use folkring_wire::{ClusterMap, Instant, MachineId, Message, NodeId, Role, ShardId};
 
-use self::lost_machines::check_absent_machines;
+use self::lost_machines::{check_absent_machines, check_silent_share};
 use self::pending_requests::PendingRequests;
 use self::reading::Reading;
 use self::reservation::Reservation;
 use self::survey::{ReplicaStates, Survey};
 
-/// One attempt. Pass it the replies, and call [`Self::poll`] until that returns true.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Initiator {
+    /// The sender of the newest request, while no sequencer leads.
+    Operator(NodeId),
+    /// The leader of a log that has stalled. It knows the newest map, so absent machines need not be declared lost.
+    Leader { term: u64, is_commanded: bool },
+}
+
+/// One attempt. Pass it the replies, and call [`Self::poll`] until that returns a result.
 pub struct LogRecovery {
     attempt_id: u64,
-    /// The sender of the newest request.
-    caller: NodeId,
-    request: AcceptanceRequest,
+    pub initiator: Initiator,
+    pub request: AcceptanceRequest,
     progressed_at: Instant,
+    /// When a reply last came from another machine.
+    heard_at: Instant,
     /// Adds one `shard_tick` per round of requests, so that a long merge makes no replica look silent.
     request_duration: Duration,
     request_pacer: Pacer,
@@ -77,12 +88,13 @@ fn list_replicas(context: &Context) -> Vec<(NodeId, ShardId)> {
 }
 
 impl LogRecovery {
-    pub fn new(context: &Context, caller: NodeId, request: AcceptanceRequest) -> Self {
+    pub fn new(context: &Context, initiator: Initiator, request: AcceptanceRequest) -> Self {
         Self {
             attempt_id: context.incarnation.wrapping_add(context.now.0),
-            caller,
+            initiator,
             request,
             progressed_at: context.now,
+            heard_at: context.now,
             request_duration: Duration::ZERO,
             followed_generation: LogGeneration::default(),
             request_pacer: Pacer::default(),
@@ -111,7 +123,7 @@ impl LogRecovery {
         if request.lost_machines == self.request.lost_machines
             && request.is_confirmed == self.request.is_confirmed
         {
-            self.caller = from;
+            self.initiator = Initiator::Operator(from);
         } else {
             let reason = "an earlier command with other options is still running; repeat this one";
             context.send_message(from, Message::DisksAccepted(Err(reason.to_owned())));
@@ -127,6 +139,10 @@ impl LogRecovery {
     ) {
         if attempt_id != self.attempt_id {
             return;
+        }
+        let get_machine = |node_id| context.map().nodes.get(&node_id).map(|spec| spec.machine_id);
+        if get_machine(from) != get_machine(context.node_id) {
+            self.heard_at = context.now;
         }
         self.pending_requests.record_reply(from, &reply);
         match reply {
@@ -149,7 +165,7 @@ impl LogRecovery {
                         attempt_id: self.attempt_id.wrapping_add(1),
                         followed_generation: generation,
                         sequencer_count: self.sequencer_count,
-                        ..Self::new(context, self.caller, self.request.clone())
+                        ..Self::new(context, self.initiator, self.request.clone())
                     };
                     return;
                 }
@@ -191,14 +207,14 @@ impl LogRecovery {
         }
     }
 
-    /// Returns whether the attempt has ended.
-    pub fn poll(&mut self, context: &mut Context, consensus: &mut Consensus) -> bool {
+    /// Returns the result once the attempt has ended.
+    pub fn poll(&mut self, context: &mut Context, consensus: &mut Consensus) -> Option<AcceptanceResult> {
         let Some(result) = self.advance_attempt(context, consensus).transpose() else {
             self.send_requests(context);
-            return false;
+            return None;
         };
-        self.finish_attempt(context, result);
-        true
+        self.finish_attempt(context, &result);
+        Some(result)
     }
 
     /// Returns `None` while replies are missing.
@@ -207,10 +223,13 @@ impl LogRecovery {
         context: &mut Context,
         consensus: &mut Consensus,
     ) -> Result<Option<Acceptance>, String> {
-        if let Some(leader) = consensus.get_leader() {
+        if let Initiator::Leader { term, .. } = self.initiator {
+            if !consensus.is_leader() || consensus.term() != term {
+                return Err("the leader has changed; repeat the command".to_owned());
+            }
+        } else if let Some(leader) = consensus.get_leader() {
             return Err(format!("sequencer {leader} is the leader, so no disk has to be accepted"));
-        }
-        if !consensus.can_accept_disks() {
+        } else if !consensus.can_accept_disks() {
             return Err("a sequencer with a longer log has started; repeat the command".to_owned());
         }
         if context.now >= self.progressed_at + LOG_RECOVERY_TIMEOUT {
@@ -220,7 +239,8 @@ impl LogRecovery {
         let sequencer_count = consensus.list_live_sequencers().len();
         self.sequencer_count = self.sequencer_count.max(sequencer_count);
         if sequencer_count < self.sequencer_count
-            && context.now < self.progressed_at + context.settings.health_timeout()
+            && (context.now < self.progressed_at + context.settings.health_timeout()
+                || context.now > self.heard_at + context.settings.shard_tick() * 2)
         {
             return Ok(None);
         }
@@ -241,7 +261,13 @@ impl LogRecovery {
             return Ok(None);
         }
         let lost_machines = &self.request.lost_machines;
-        check_absent_machines(context.map(), &self.responders, lost_machines)?;
+        match self.initiator {
+            Initiator::Leader { is_commanded: false, .. } if !self.request.is_confirmed => {
+                check_silent_share(context.map(), &self.responders)?
+            }
+            Initiator::Leader { .. } if lost_machines.is_empty() => {}
+            _ => check_absent_machines(context.map(), &self.responders, lost_machines)?,
+        }
         if !consensus.has_surviving_majority() {
             consensus.plan_new_membership(context, context.map(), lost_machines)?;
         }
@@ -250,8 +276,8 @@ impl LogRecovery {
             !is_complete || !consensus.are_all_voters_running() || !lost_machines.is_empty();
         let mut survey =
             Survey::new(context.map(), &self.states, lost_machines, consensus.log(), is_any_node_absent)?;
-        if survey.is_within_log(consensus.log())? && consensus.has_surviving_majority() && !is_any_node_absent
-        {
+        let may_continue_log = matches!(self.initiator, Initiator::Operator(_)) && !is_any_node_absent;
+        if survey.is_within_log(consensus.log())? && consensus.has_surviving_majority() && may_continue_log {
             let generation = LogGeneration::from_index(consensus.applied().index());
             let mut acceptance = survey.describe_acceptance(consensus.log(), generation);
             if let Some(last) = consensus.log().list_uncommitted_batches().last() {
@@ -348,7 +374,7 @@ impl LogRecovery {
         }
     }
 
-    fn finish_attempt(&self, context: &mut Context, result: AcceptanceResult) {
+    fn finish_attempt(&self, context: &mut Context, result: &AcceptanceResult) {
         let reading = self.reading.as_ref().filter(|_| result.is_ok() && self.request.is_confirmed);
         for (replica, shard_id) in list_replicas(context) {
             let request = reading.and_then(|Reading { generation, .. }| {
@@ -358,10 +384,9 @@ impl LogRecovery {
             let request = request.unwrap_or(RecoveryRequest::Resume);
             context.send_message(replica, Message::Recover { attempt_id: self.attempt_id, request });
         }
-        if let Err(reason) = &result {
+        if let Err(reason) = result {
             tracing::warn!(reason, "the surviving disks were not accepted");
             context.count_event("sequencer_disk_acceptances_refused");
         }
-        context.send_message(self.caller, Message::DisksAccepted(result));
     }
 }

@@ -39,6 +39,21 @@ pub(crate) fn check_absent_machines(
     Ok(())
 }
 
+/// A wide outage probably ends by itself, whereas a new generation makes every feed subscriber load a snapshot.
+pub(crate) fn check_silent_share(
+    map: &ClusterMap,
+    responders: &BTreeMap<NodeId, MachineId>,
+) -> Result<(), String> {
+    let silent_count = map.machines.len().saturating_sub(BTreeSet::from_iter(responders.values()).len());
+    if silent_count * 4 <= map.machines.len() {
+        return Ok(());
+    }
+    Err(format!(
+        "{silent_count} of {} machines do not answer; start them, or run `folkring cluster accept-surviving-disks`",
+        map.machines.len()
+    ))
+}
+
 /// Gives a new id to each node with data on `lost_machines`. Such a machine can then return only as an empty one, because
 /// a node's directory is named after its id, and no node connects to an id outside its map.
 pub(crate) fn replace_lost_nodes(map: &mut ClusterMap, lost_machines: &BTreeSet<MachineId>) {

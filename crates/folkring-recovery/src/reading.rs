@@ -40,7 +40,7 @@ impl Reading {
         let mut map = ClusterMap::clone(&survey.map);
         map.skip_to_version(generation.first_map_version());
         map.next_node_id = map.next_node_id.max(generation.first_node_id());
-        map.extension.has_stable_prefix = true;
+        (map.extension.has_stable_prefix, map.extension.is_log_sealed) = (true, false);
         replace_lost_nodes(&mut map, lost_machines);
         let filter = Arc::new(survey.build_filter()?);
         let partial_excerpts = survey.states.keys().map(|&id| (id, PartialExcerpt::default())).collect();

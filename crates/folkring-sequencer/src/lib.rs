@@ -10,6 +10,7 @@ mod hint_reports;
 mod leader;
 mod publication;
 mod reachability;
+mod stalled_log;
 
 use std::collections::BTreeMap;
 
@@ -18,7 +19,7 @@ use folkring_certifier::{Certifier, compute_window_entry_count};
 use folkring_consensus::completion::Completion;
 use folkring_consensus::log::EntryLog;
 use folkring_consensus::{Consensus, DurableMark};
-use folkring_recovery::LogRecovery;
+use folkring_recovery::{Initiator, LogRecovery};
 use folkring_role::{Context, DiskCompletion, NodeConfig, RoleMachine};
 use folkring_storage::Result;
 use folkring_stream::ReportExpander;
@@ -36,6 +37,7 @@ use self::leader::Leader;
 use self::leader::maintenance::Plan;
 use self::publication::{Publication, is_served_by_followers};
 use self::reachability::LeaderReachability;
+use self::stalled_log::StallMonitor;
 
 const MAX_DEFERRED_MESSAGE_COUNT: usize = 1_024;
 
@@ -56,6 +58,7 @@ pub struct Sequencer {
     map_sender: MapSender,
     reachability: LeaderReachability,
     log_recovery: Option<LogRecovery>,
+    stall_monitor: StallMonitor,
     /// The last term in which this sequencer proposed the first map of a new cluster.
     initial_map_term: u64,
 }
@@ -77,6 +80,7 @@ impl Sequencer {
             map_sender: MapSender::default(),
             reachability: LeaderReachability::default(),
             log_recovery: None,
+            stall_monitor: StallMonitor::default(),
             initial_map_term: 0,
         })
     }
@@ -118,6 +122,7 @@ impl Sequencer {
             tracing::info!(term, "this sequencer is no longer the leader");
             self.publication.clear_subscriptions();
             self.spare_certifier = Some(create_certifier());
+            self.stall_monitor = StallMonitor::default();
         }
         if !self.consensus.is_leader() {
             return self.deferred_messages.clear();
@@ -226,6 +231,26 @@ impl Sequencer {
         }
     }
 
+    fn poll_log_recovery(&mut self, context: &mut Context) {
+        let Some(recovery) = &mut self.log_recovery else {
+            let leader = self.leader.as_mut();
+            self.log_recovery =
+                leader.and_then(|leader| self.stall_monitor.poll(context, &self.consensus, leader));
+            return;
+        };
+        let Some(result) = recovery.poll(context, &mut self.consensus) else { return };
+        match recovery.initiator {
+            Initiator::Operator(operator) => context.send_message(operator, Message::DisksAccepted(result)),
+            Initiator::Leader { term, .. }
+                if self.leader.as_ref().is_some_and(|leader| leader.term == term) =>
+            {
+                self.stall_monitor.finish_attempt(context, &recovery.request, result)
+            }
+            Initiator::Leader { .. } => {}
+        }
+        self.log_recovery = None;
+    }
+
     fn describe_wait(&self) -> Option<String> {
         let (consensus, state) = (&self.consensus, self.consensus.applied());
         if consensus.get_leader().is_none() {
@@ -285,8 +310,12 @@ impl RoleMachine for Sequencer {
                 self.consensus.log_mut().start_fetch(context, from, tag, request, stable_revision)
             }
             Message::GetStatus { tag } => {
-                let status = health::build_cluster_status(context, &self.consensus, self.leader.as_ref());
+                let mut status = health::build_cluster_status(context, &self.consensus, self.leader.as_ref());
+                status.problems.extend(self.stall_monitor.describe_problem(context));
                 context.send_message(from, Message::Status { tag, status: Box::new(status) });
+            }
+            Message::AcceptDisks(request) if self.leader.is_some() => {
+                self.stall_monitor.handle_command(context, from, request)
             }
             Message::AcceptDisks(request) => {
                 if self.consensus.get_leader().is_none() {
@@ -298,7 +327,10 @@ impl RoleMachine for Sequencer {
                         self.handle_message(context, from, Message::GetStatus { tag: 0 })
                     }
                     Some(recovery) => recovery.handle_repeated_request(context, from, &request),
-                    None => self.log_recovery = Some(LogRecovery::new(context, from, request)),
+                    None => {
+                        self.log_recovery =
+                            Some(LogRecovery::new(context, Initiator::Operator(from), request))
+                    }
                 }
             }
             Message::RecoveryReply { attempt_id, reply } => {
@@ -309,6 +341,9 @@ impl RoleMachine for Sequencer {
             Message::Hint(HintMessage::Slices(hint)) => {
                 hint_reports::handle_slices(context, self.consensus.log_mut(), from, hint)
             }
+            // The recovery of a sealed log may drop what these have reported.
+            Message::Hint(HintMessage::Held(_)) | Message::Durable(_) | Message::Synced(_)
+                if self.consensus.applied().map.extension.is_log_sealed => {}
             Message::Hint(HintMessage::Held(ranges)) => {
                 self.hint_copier.handle_report(context, self.consensus.log(), from, &ranges);
                 match &mut self.leader {
@@ -354,7 +389,7 @@ impl RoleMachine for Sequencer {
         if let Some(certifier) = &mut self.spare_certifier {
             certifier.grow_window(compute_window_entry_count(context), context.advise_huge_pages);
         }
-        self.log_recovery.take_if(|recovery| recovery.poll(context, &mut self.consensus));
+        self.poll_log_recovery(context);
         self.consensus.poll(context);
         self.follow_consensus(context);
         if let Some(leader) = &mut self.leader {

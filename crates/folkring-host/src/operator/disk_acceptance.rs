@@ -8,7 +8,7 @@ use folkring_wire::admin::LOG_RECOVERY_TIMEOUT;
 use folkring_wire::recovery::{Acceptance, AcceptanceRequest};
 use folkring_wire::{MachineId, Message, NodeId};
 
-use super::{Envelope, LONG_REPLY_TIMEOUT, Operator, REPLY_TIMEOUT, find_leader};
+use super::{Envelope, LONG_REPLY_TIMEOUT, Operator, REPLY_TIMEOUT};
 
 const MAP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -21,9 +21,6 @@ impl Operator {
     ) -> Result<(NodeId, Acceptance)> {
         self.refresh_map()?;
         let views = self.fetch_sequencer_views()?;
-        if let Some(leader) = find_leader(&views) {
-            bail!("sequencer {leader} is the leader, so no disk has to be accepted");
-        }
         if views.is_empty() {
             bail!(
                 "no sequencer of cluster map version {} answers; start a majority, with the current bundle and with empty \

@@ -45,6 +45,7 @@ pub(super) struct Maintenance {
     replies: Vec<PendingReply>,
     controller: Controller,
     is_planning: bool,
+    is_seal_requested: bool,
     /// The last run's map, with the log index that the run observed. It waits until its replicas have every acknowledged
     /// write.
     planned_map: Option<(u64, Arc<ClusterMap>)>,
@@ -83,8 +84,17 @@ impl Leader {
             return;
         }
         self.send_due_replies(context);
+        let is_sealed = consensus.applied().map.extension.is_log_sealed;
         let header = if let Some(map) = self.start_stable_prefix(consensus.applied()) {
             Some(build_map_header(map))
+        } else if std::mem::take(&mut self.maintenance.is_seal_requested) && !is_sealed {
+            context.count_event("sequencer_logs_sealed");
+            let mut map = ClusterMap::clone(&consensus.applied().map);
+            map.extension.is_log_sealed = true;
+            Some(build_map_header(map))
+        } else if is_sealed {
+            // Another map would make the recovery start again.
+            None
         } else if !self.maintenance.commands.is_empty() {
             Some(self.execute_commands(context, &consensus.applied().map))
         } else if is_check_due {
@@ -107,6 +117,11 @@ impl Leader {
             map.extension.has_stable_prefix = true;
             map
         })
+    }
+
+    /// Makes the next map seal the log; see [`crate::stalled_log`].
+    pub fn request_seal(&mut self) {
+        self.maintenance.is_seal_requested = true;
     }
 
     fn send_due_replies(&mut self, context: &mut Context) {

@@ -1,6 +1,7 @@
 //! A write is acknowledged when its dependency is stable, replicas apply only stable entries, and a recovery drops exactly
 //! the writes that depend on a lost one.
 
+mod lost_body;
 mod striped;
 
 use folkring_book::{

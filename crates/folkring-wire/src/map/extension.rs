@@ -39,6 +39,9 @@ pub struct MapExtension {
     /// For each recovery of the log that may have dropped a transaction: its cut, and the start revision of its generation.
     #[serde(skip)]
     pub recovery_cuts: Vec<(Revision, Revision)>,
+    /// Nothing more becomes durable or stable in this generation, because a leader recovers the log without a lost body.
+    #[serde(skip)]
+    pub is_log_sealed: bool,
     #[serde(skip)]
     pub controls: super::Controls,
     #[serde(skip)]
@@ -72,6 +75,7 @@ define_stored_fields!(Format5Fields {
     has_stable_prefix: bool,
     surge_load: Option<super::Load>,
     recovery_cuts: Vec<(Revision, Revision)>,
+    is_log_sealed: bool,
     controls: super::Controls,
     control_command_ids: super::controls::CommandIds,
 });

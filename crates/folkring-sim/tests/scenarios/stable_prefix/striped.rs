@@ -7,7 +7,7 @@ use crate::fixture::{Fixture, expect_commit, run_configured_scenario};
 use crate::stable_revision::{lose_all_logs_and_recover, post_to_other_shards};
 use crate::surviving_disks::block_log;
 
-fn list_log_servers(fixture: &Fixture) -> Vec<NodeId> {
+pub fn list_log_servers(fixture: &Fixture) -> Vec<NodeId> {
     let nodes = fixture.cluster.map.nodes.iter();
     nodes.filter(|(_, spec)| matches!(spec.role, Role::LogServer(_))).map(|(&node_id, _)| node_id).collect()
 }
