@@ -51,6 +51,15 @@ impl Simulation {
         }
         self.run_workload(30, 30 * MILLISECOND);
         let (mut lagging, probability) = (Vec::new(), self.cluster.random.random_range(0.0..0.7));
+        // Only the sequencers then have the transactions of one shard, and a recovery must drop those that depend on them.
+        let is_shard_cut_off: bool = self.cluster.random.random();
+        if is_shard_cut_off {
+            let shard = self.cluster.map.shards.iter().choose(&mut self.cluster.random);
+            lagging.extend(shard.expect("the cluster has shards").replicas);
+            for machine_log in self.cluster.list_nodes(Role::MachineLog) {
+                self.cluster.set_disk_stalled(machine_log, true);
+            }
+        }
         for _ in 0..3 {
             let replicas = self.cluster.map.shards.iter().flat_map(|shard| shard.replicas);
             let node_ids = replicas.chain(self.cluster.map.list_nodes(Role::MachineLog));
@@ -60,7 +69,7 @@ impl Simulation {
                 matches!(envelope.message, Message::FromPublisher(_) | Message::FetchedLog { .. })
                     && lagging.contains(&envelope.to)
             });
-            self.run_workload(10, MILLISECOND);
+            self.run_workload(if is_shard_cut_off { 60 } else { 10 }, MILLISECOND);
         }
     }
 
