@@ -83,7 +83,7 @@ We removed each guard in turn. The scenarios are in [`stripes.rs`](../crates/fol
 | Skipping the stripes that an entry does not name | `paused_stripe_costs_at_most_400_ms` |
 | Counting bodies in the log's limits | `bodies_count_toward_the_log_that_is_retained_for_a_dead_replica` |
 
-No scenario shows that a body's name needs its hash, or that a part depends only on its entry. `build_part` has no other argument.
+Only a unit test covers the hash in a body's name. No test shows that a part depends only on its entry and bodies, but `build_part` has no other input.
 
 ## Faults that the first version had
 
@@ -96,6 +96,8 @@ We found the first three by running the inline scenarios with `FOLKRING_WIDTH=2,
 
 ## Not done
 
+- With stripes forced, two overload scenarios of the inline path still refuse writes while the credits adapt to a path of 150 to 350 ms: a lost zone among machines that all stall, and aggressive
+  retries after a step to a round trip of 100 ms.
 - A log server builds whole entries for a catch-up read, although a replica needs one slice, and that work is not paced as background work. We have not measured a catch-up above scale 1.
 - Slices for caches are not projected.
 - Each stripe's servers merge the reports of some machine logs, so the leader hears up to three collectors per stripe.

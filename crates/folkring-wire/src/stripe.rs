@@ -137,3 +137,48 @@ pub fn merge_transactions<'a>(sequences: impl IntoIterator<Item = &'a Bytes>) ->
     }
     writer.into_bytes()
 }
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::Revision;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::batch::tests::draw_request;
+    use crate::batch::{Detail, Transaction};
+
+    #[test]
+    fn merged_parts_have_the_bytes_of_the_whole_entry() {
+        for seed in 0..200 {
+            let random = &mut ChaCha8Rng::seed_from_u64(seed);
+            let (mut whole, mut revision) = (TransactionWriter::default(), Revision(1));
+            let (mut parts, mut part_index) = (vec![whole.clone(); random.random_range(1..6)], 0);
+            for _ in 0..random.random_range(0..40) {
+                // A slice has gaps, and a body's transactions are consecutive.
+                revision.0 += [1, 1, 1, 300][random.random_range(0..4)];
+                if random.random_bool(0.3) {
+                    part_index = random.random_range(0..parts.len());
+                }
+                let request = Some(draw_request(random));
+                let transaction = Transaction {
+                    revision,
+                    request,
+                    changes: Default::default(),
+                    detail: Detail::CloseOffers,
+                };
+                whole.append_transaction(&transaction, 7);
+                parts[part_index].append_transaction(&transaction, 7);
+            }
+            let parts = Vec::from_iter(parts.into_iter().map(TransactionWriter::into_bytes));
+            assert_eq!(merge_transactions(&parts), whole.into_bytes(), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn name_matches_no_other_body_of_its_size() {
+        let name = Body(vec![BODY_VERSION, 2, 3].into()).compute_name(5);
+        let results = [3, 4].map(|last| Body::from_bytes(name, vec![BODY_VERSION, 2, last].into()).is_some());
+        assert_eq!(results, [true, false]);
+    }
+}
