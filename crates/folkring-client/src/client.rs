@@ -27,6 +27,8 @@ pub struct ClientStatistics {
     /// Messages sent and received on write streams.
     pub write_message_count: AtomicU64,
     pub result_message_count: AtomicU64,
+    /// Sent messages without writes, which `write_message_count` excludes.
+    pub probe_count: AtomicU64,
     /// How often the writes moved to another gateway.
     pub write_move_count: AtomicU64,
     /// The writes of which a copy went to a second gateway, because the first was late.

@@ -347,7 +347,7 @@ impl Writer {
             self.update_streams();
             let probe = v1::WriteBatch { writes: Vec::new(), send_time_us: Some(now_us) };
             find_stream(&mut self.streams, gateway).send_batch(probe, &self.token);
-            self.pool.statistics.write_message_count.fetch_add(1, Relaxed);
+            self.pool.statistics.probe_count.fetch_add(1, Relaxed);
         }
         self.pool.statistics.write_move_count.store(self.scheduler.selector.move_count(), Relaxed);
     }

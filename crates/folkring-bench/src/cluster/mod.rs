@@ -200,7 +200,8 @@ impl System for ClusterSystem {
     fn read_client_counters(&self) -> ClientCounters {
         let mut counters = ClientCounters::default();
         for statistics in self.clients.connected.lock().values().map(Client::statistics) {
-            counters.write_message_count += statistics.write_message_count.load(Relaxed);
+            counters.write_message_count +=
+                statistics.write_message_count.load(Relaxed) + statistics.probe_count.load(Relaxed);
             counters.result_message_count += statistics.result_message_count.load(Relaxed);
             counters.write_move_count += statistics.write_move_count.load(Relaxed);
             counters.feed_move_count += statistics.feed_move_count.load(Relaxed);

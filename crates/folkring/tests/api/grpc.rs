@@ -307,6 +307,20 @@ async fn only_a_batch_with_a_send_time_gets_tick_feedback() {
 }
 
 #[tokio::test]
+async fn batch_without_writes_gets_a_probe_reply_also_behind_a_write() {
+    let api = Api::for_role(Role::Trader, None);
+    let write = v1::WriteBatch { send_time_us: Some(5), ..create_batch([create_post_operation(json!({}))]) };
+    let [probe, untimed] =
+        [Some(7), None].map(|send_time_us| v1::WriteBatch { writes: Vec::new(), send_time_us });
+    for batches in [vec![probe.clone()], vec![write, probe, untimed]] {
+        let results = api.create_stub().stream_writes(stream::iter(batches)).await.unwrap().into_inner();
+        let replies =
+            results.try_collect::<Vec<_>>().await.unwrap().into_iter().filter_map(|batch| batch.probe_reply);
+        assert_eq!(Vec::from_iter(replies.map(|reply| reply.send_time_us)), [7]);
+    }
+}
+
+#[tokio::test]
 async fn responses_that_take_many_steps_are_complete_in_both_protocols() {
     const LOOP_COUNT: u32 = 1300;
     let cluster = start_cluster(&[]);

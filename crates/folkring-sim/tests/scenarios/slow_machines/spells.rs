@@ -1,12 +1,13 @@
 //! The stalls of small virtual machines: each loses 1.5% of its time, and one in twelve loses a third.
 
 use folkring_sim::{BudgetRun, MILLISECOND, Microseconds, SECOND};
+use folkring_wire::NodeId;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use super::start_cluster;
-use crate::slow_nodes::get_counter;
+use super::{Fault, inject_fault, measure_p99, start_cluster};
+use crate::slow_nodes::{count_lagging_gateways, get_counter};
 
 const MACHINE_COUNT: usize = 100;
 
@@ -40,4 +41,53 @@ fn print_latencies_with_slow_machines() {
         println!("seed {seed}: p50, p99 and p99.9 are {quantiles_ms:?} ms; {counts:?}");
     };
     std::thread::scope(|scope| (0..8).for_each(|seed| drop(scope.spawn(move || measure_seed(seed)))));
+}
+
+fn start_clients() -> (BudgetRun, NodeId) {
+    let mut run = start_cluster(0, super::MACHINE_COUNT);
+    run.uses_client_library = true;
+    run.measure_traffic(2 * SECOND);
+    let gateway = run.simulation.cluster.map.list_write_gateways()[0];
+    (run, gateway)
+}
+
+#[test]
+fn clients_leave_a_gateway_that_loses_a_third_of_its_time() {
+    let (mut run, gateway) = start_clients();
+    let quiet_p99 = measure_p99(&mut run);
+    let cluster = &mut run.simulation.cluster;
+    inject_fault(cluster, cluster.hosts[&gateway].machine_id, Fault::StolenShare(1.0 / 3.0));
+    let p99s = [(); 5].map(|()| measure_p99(&mut run));
+    println!("p99 {quiet_p99} us, then {p99s:?}");
+    assert!(p99s[2..].iter().all(|&p99| p99 < quiet_p99 * 5 / 4), "p99 {quiet_p99} us, then {p99s:?}");
+}
+
+/// A gateway that is cut off from the cluster still answers its clients' probes.
+#[test]
+fn no_write_takes_100_ms_when_its_gateway_or_proxy_stops_or_its_gateway_is_cut_off() {
+    for (is_proxy, is_cut_off) in [(false, false), (false, true), (true, false)] {
+        let (mut run, gateway) = start_clients();
+        let cluster = &mut run.simulation.cluster;
+        let node_id = if is_proxy { cluster.map.nodes[&gateway].request_targets[0] } else { gateway };
+        if is_cut_off {
+            cluster.isolate_machine(cluster.hosts[&node_id].machine_id);
+        } else {
+            cluster.set_paused(node_id, true);
+        }
+        let max_latency = *run.measure_traffic(2 * SECOND).latencies.last().unwrap();
+        println!("is_proxy {is_proxy}, is_cut_off {is_cut_off}: {max_latency} us");
+        assert!(
+            max_latency < 100 * MILLISECOND,
+            "is_proxy {is_proxy}, is_cut_off {is_cut_off}: {max_latency} us"
+        );
+    }
+}
+
+#[test]
+fn no_feed_lags_for_60_ms_when_a_relay_stops() {
+    let (mut run, gateway) = start_clients();
+    let cluster = &mut run.simulation.cluster;
+    cluster.set_paused(cluster.map.nodes[&gateway].log_sources[0].as_relay().unwrap(), true);
+    run.measure_traffic(10 * MILLISECOND);
+    assert_eq!(count_lagging_gateways(&mut run, 50 * MILLISECOND), 0);
 }
