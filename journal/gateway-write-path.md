@@ -60,3 +60,20 @@ entries four writes ahead; the gain of that alone was not measured.
 all requests waited, while the time inside the cluster stayed at 5 ms. With a separate thread for the generator's write connections and no
 change to the gateway's HTTP path, p99 was 13 ms, and 8.8 ms with four workers. So the queue was most likely in the
 generator. Each gateway's event loop is 75% busy at these 17,000 requests/s in all.
+
+## A write gateway at scale 7
+
+On 100 one-core servers, a write gateway computed for 25% of its time at 28,000 requests/s, which looked like 9 us per request. But it also follows
+the log, with eight transactions per request. `folkring-role-driver` loaded one such gateway on one core, at 25,000 requests/s and 220,000
+transactions/s, with the driver's feed removed. The machine had a load average above 50, so only the shares of `perf` are meaningful.
+
+| Share of the samples | Two runs | Two runs with the filter on huge pages |
+|---|---|---|
+| Writing the filter's table of 256 MiB | 10.3%, 9.1% | 5.6%, 5.6% |
+| Decoding the log for the filter | 5.2%, 5.3% | 6.3%, 5.5% |
+| Looking a proposal up in the filter | 1.2%, 0.9% | 1.1%, 1.0% |
+| The kernel | 20%, 19% | 21%, 21% |
+
+So huge pages save about 4% of the gateway's CPU. They are used only for a filter that the planned load has enlarged, because they make all of it resident.
+The rest is flat: the allocator has 7%, the hash maps of pending writes 7%, `memmove` 5%, and no other function more than 2%. Replacing those maps by
+a ring indexed by the ticket was not tried.

@@ -3,26 +3,13 @@
 //! A set keeps its ways in the order of their writes, and evicts the last. So no evicted write is newer than the last way,
 //! which answers for every key that the set lacks. Keys with the same tag share a way, which answers for all of them.
 
-use folkring_role::context::MemoryAdvisor;
+use folkring_role::context::{MemoryAdvisor, reserve_vector};
 use wide::{i16x8, i32x8};
 
 const WAY_COUNT: usize = 8;
 
 /// It wraps. A way that is unused for 2^32 writes then looks new for a moment, which only causes another validation.
 pub(crate) type Sequence = u32;
-
-/// Returns an empty vector. With small pages, most lookups also miss the TLB.
-pub(crate) fn reserve_vector<T>(capacity: usize, advise_huge_pages: Option<MemoryAdvisor>) -> Vec<T> {
-    let mut vector = Vec::<T>::with_capacity(capacity);
-    if let Some(advise_huge_pages) = advise_huge_pages {
-        let memory = vector.spare_capacity_mut();
-        // SAFETY: the bytes are those of `memory`, which is borrowed exclusively, and any content is a valid `MaybeUninit`.
-        advise_huge_pages(unsafe {
-            std::slice::from_raw_parts_mut(memory.as_mut_ptr().cast(), size_of_val(memory))
-        });
-    }
-    vector
-}
 
 /// The ways are at the indexes from 1 on, so that the first eight values are the ways shifted by one.
 #[derive(Clone, Copy, Default)]

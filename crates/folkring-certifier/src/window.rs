@@ -8,9 +8,9 @@ use std::hint::black_box;
 
 use folkring_book::{OfferId, OfferState, Revision};
 use folkring_keys::{Decision, IdKey, Update};
-use folkring_role::context::MemoryAdvisor;
+use folkring_role::context::{MemoryAdvisor, reserve_vector};
 
-use crate::table::{Sequence, Table, reserve_vector};
+use crate::table::{Sequence, Table};
 
 /// Several seconds of batches. An older validation is repeated.
 const MAX_MARK_COUNT: usize = 16_384;

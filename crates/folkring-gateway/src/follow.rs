@@ -41,6 +41,14 @@ fn compute_filter_size(context: &Context) -> usize {
     context.settings.stale_filter_entries * (scale / 2.0).round().clamp(1.0, 4.0) as usize
 }
 
+/// A filter that is enlarged for the planned load fills within seconds of that load, so huge pages waste no memory.
+fn create_filter(context: &Context, start: Revision) -> StaleFilter {
+    let entry_count = compute_filter_size(context);
+    let advise_huge_pages =
+        context.advise_huge_pages.filter(|_| entry_count > context.settings.stale_filter_entries);
+    StaleFilter::with_huge_pages(entry_count, start, advise_huge_pages)
+}
+
 impl Gateway {
     pub(crate) fn follow_log(&mut self, context: &mut Context) {
         let has_only_headers = self.log_scope.has_only_headers;
@@ -91,7 +99,7 @@ impl Gateway {
         let stable_revision = self.subscriber.stable_revision();
         self.reads.commit_revision = self.reads.commit_revision.max(stable_revision);
         if let Some(position) = self.unstable_log.take_stable_start(stable_revision) {
-            self.filter = StaleFilter::new(compute_filter_size(context), position.revision);
+            self.filter = create_filter(context, position.revision);
             self.outputs.push(GatewayOutput::FeedStarted(position.revision));
         }
         while let Some((batch, is_header)) = self.unstable_log.take_stable_batch(stable_revision) {
@@ -100,7 +108,7 @@ impl Gateway {
                 continue;
             }
             if self.filter.entry_count() != compute_filter_size(context) {
-                self.filter = StaleFilter::new(compute_filter_size(context), batch.previous.revision);
+                self.filter = create_filter(context, batch.previous.revision);
             }
             let summary = self.filter.apply_batch(&batch);
             self.outputs.push(GatewayOutput::Batch(batch, summary));

@@ -8,6 +8,7 @@ use folkring_book::store::prefetch_address;
 use folkring_book::{
     Leg, OfferId, OfferStatus, Operation, Rejection, RejectionCause, Revision, VersionCheck,
 };
+use folkring_role::context::{MemoryAdvisor, reserve_vector};
 use folkring_wire::batch::{Change, CommittedBatch, Detail, LoggedRequest};
 use folkring_wire::task::PreparedWrite;
 use rustc_hash::FxHashSet;
@@ -30,7 +31,9 @@ struct Entry {
 }
 
 /// The table grows in pages, so that an idle gateway stays small and no resize ever pauses a busy one.
-const PAGE_ENTRY_COUNT: usize = 256;
+const PAGE_ENTRY_BITS: u32 = 8;
+/// 16 MiB, of which the huge pages cover at least seven eighths at any alignment.
+const LARGE_PAGE_ENTRY_BITS: u32 = 18;
 /// Changes are applied in groups of this size. Their cache and TLB misses overlap only in a loop that does
 /// nothing else; see `journal/role-limits.md`.
 const GROUP_CHANGE_COUNT: usize = 256;
@@ -38,7 +41,9 @@ const GROUP_CHANGE_COUNT: usize = 256;
 pub struct StaleFilter {
     entry_count: usize,
     /// Direct-mapped by offer id.
-    pages: Vec<Option<Box<[Entry; PAGE_ENTRY_COUNT]>>>,
+    pages: Vec<Option<Box<[Entry]>>>,
+    page_entry_bits: u32,
+    advise_huge_pages: Option<MemoryAdvisor>,
     /// Fingerprints of loop ids: the current segment and the previous one.
     loop_ids: [FxHashSet<u32>; 2],
     /// The revision after which each segment starts. The second is the floor.
@@ -52,9 +57,22 @@ pub struct StaleFilter {
 impl StaleFilter {
     /// The filter must see every batch after `start`. An `entry_count` of 0 disables it.
     pub fn new(entry_count: usize, start: Revision) -> Self {
+        Self::with_huge_pages(entry_count, start, None)
+    }
+
+    /// With `advise_huge_pages`, the first few changes allocate the whole table.
+    pub fn with_huge_pages(
+        entry_count: usize,
+        start: Revision,
+        advise_huge_pages: Option<MemoryAdvisor>,
+    ) -> Self {
+        let advise_huge_pages = advise_huge_pages.filter(|_| entry_count >= 1 << LARGE_PAGE_ENTRY_BITS);
+        let page_entry_bits = advise_huge_pages.map_or(PAGE_ENTRY_BITS, |_| LARGE_PAGE_ENTRY_BITS);
         Self {
             entry_count,
-            pages: vec![None; entry_count.div_ceil(PAGE_ENTRY_COUNT)],
+            pages: vec![None; entry_count.div_ceil(1 << page_entry_bits)],
+            page_entry_bits,
+            advise_huge_pages,
             loop_ids: Default::default(),
             segment_starts: [start; 2],
             segment_capacity: entry_count / 5,
@@ -70,8 +88,8 @@ impl StaleFilter {
     /// Returns the page index and the index within the page.
     fn locate_entry(&self, offer_id: OfferId) -> (usize, usize) {
         let hash = offer_id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        let index = ((hash * (self.pages.len() * PAGE_ENTRY_COUNT) as u64) >> 32) as usize;
-        (index / PAGE_ENTRY_COUNT, index % PAGE_ENTRY_COUNT)
+        let index = ((hash * (self.pages.len() << self.page_entry_bits) as u64) >> 32) as usize;
+        (index >> self.page_entry_bits, index & ((1 << self.page_entry_bits) - 1))
     }
 
     fn get_entry(&self, offer_id: OfferId) -> Option<&Entry> {
@@ -125,8 +143,11 @@ impl StaleFilter {
 
     fn record_change(&mut self, (revision, change, is_edit): (Revision, Change, bool)) {
         let (page_index, index) = self.locate_entry(change.offer_id);
-        let page =
-            self.pages[page_index].get_or_insert_with(|| Box::new([Entry::default(); PAGE_ENTRY_COUNT]));
+        let page = self.pages[page_index].get_or_insert_with(|| {
+            let mut page = reserve_vector(1 << self.page_entry_bits, self.advise_huge_pages);
+            page.resize(1 << self.page_entry_bits, Entry::default());
+            page.into_boxed_slice()
+        });
         let entry = &mut page[index];
         if entry.offer_id != change.offer_id {
             *entry = Entry { offer_id: change.offer_id, ..Entry::default() };

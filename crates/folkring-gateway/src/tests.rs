@@ -32,7 +32,11 @@ fn apply_loop(filter: &mut StaleFilter, write: &PreparedWrite, previous_version:
 
 #[test]
 fn filter_rejects_a_loser_but_not_the_retry_of_the_winner_or_a_same_terms_leg() {
-    let mut filter = StaleFilter::new(1024, Revision(10));
+    verify_filter_rejections(StaleFilter::new(1024, Revision(10)));
+    verify_filter_rejections(StaleFilter::with_huge_pages(3 << 18, Revision(10), Some(|_| {})));
+}
+
+fn verify_filter_rejections(mut filter: StaleFilter) {
     let winner = prepare_proposal("fleet", "winner", 5, VersionCheck::Exact);
     apply_loop(&mut filter, &winner, 5, 11);
     assert_eq!(filter.find_rejection(&winner), None);

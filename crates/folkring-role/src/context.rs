@@ -16,6 +16,19 @@ use crate::pacing::TickClock;
 /// Tells the operating system how unused memory will be accessed.
 pub type MemoryAdvisor = fn(&mut [std::mem::MaybeUninit<u8>]);
 
+/// Returns an empty vector for a large table. With small pages, most of its lookups would also miss the TLB.
+pub fn reserve_vector<T>(capacity: usize, advise_huge_pages: Option<MemoryAdvisor>) -> Vec<T> {
+    let mut vector = Vec::<T>::with_capacity(capacity);
+    if let Some(advise_huge_pages) = advise_huge_pages {
+        let memory = vector.spare_capacity_mut();
+        // SAFETY: the bytes are those of `memory`, which is borrowed exclusively, and any content is a valid `MaybeUninit`.
+        advise_huge_pages(unsafe {
+            std::slice::from_raw_parts_mut(memory.as_mut_ptr().cast(), size_of_val(memory))
+        });
+    }
+    vector
+}
+
 /// Jobs on one lane run in submission order. Lanes run concurrently.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum DiskLane {
