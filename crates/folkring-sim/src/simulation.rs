@@ -181,6 +181,8 @@ impl Simulation {
         self.lift_control();
         // These posts also pass every future revision that the workload has named.
         self.post_offers(self.cluster.map.shards.len().max(4));
+        // Below a log server, a replica can be healthy for a moment before it learns of a new generation.
+        self.cluster.log.follow_generation(self.cluster.now);
         self.resolve_requests();
     }
 

@@ -77,7 +77,10 @@ pub fn carries_log(message: &Message) -> bool {
 }
 
 pub fn carries_candidates(envelope: &Envelope) -> bool {
-    matches!(&envelope.message, Message::Certify { candidates, .. } if !candidates.is_empty())
+    match &envelope.message {
+        Message::Certify { candidates, .. } => !candidates.is_empty(),
+        message => matches!(message, Message::CertifyKeys { .. }),
+    }
 }
 
 impl Fixture {

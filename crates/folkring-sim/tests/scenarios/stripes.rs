@@ -304,9 +304,7 @@ fn body_is_not_ordered_after_its_servers_have_lost_their_disks_in_turn() {
     run_configured_scenario(use_one_stripe, |fixture| {
         let body = hold_keys_of_proposal(fixture);
         // The client's retries must not commit the loop first.
-        fixture.intercept_messages(MessageFate::Drop, |envelope| {
-            carries_keys(envelope) || crate::fixture::carries_candidates(envelope)
-        });
+        fixture.intercept_messages(MessageFate::Drop, crate::fixture::carries_candidates);
         for server in body.servers {
             replace_disk(fixture, server);
             fixture.wait_until("the server is healthy", |simulation| {
