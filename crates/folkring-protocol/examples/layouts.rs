@@ -5,7 +5,7 @@ use folkring_wire::Role;
 use folkring_wire::map::{Load, RelayTier};
 
 /// Machines, cores of each, and scales.
-const CLUSTERS: [(usize, u16, &[u64]); 13] = [
+const CLUSTERS: [(usize, u16, &[u64]); 14] = [
     (3, 8, &[1]),
     (9, 8, &[1, 10]),
     (9, 1, &[1]),
@@ -14,6 +14,7 @@ const CLUSTERS: [(usize, u16, &[u64]); 13] = [
     (30, 1, &[1]),
     (50, 1, &[1, 3]),
     (100, 1, &[1, 3, 4, 5, 6, 7, 8, 10]),
+    (150, 1, &[10]),
     (200, 1, &[10]),
     (300, 1, &[10, 12]),
     (500, 1, &[20]),

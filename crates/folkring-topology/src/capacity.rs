@@ -132,17 +132,17 @@ impl Model {
             plan.write_gateway_count.unwrap_or(costs.build_write_gateway().count_nodes(parallel_budget));
         let reader_count = costs.build_feed_gateway().count_nodes(parallel_budget);
         let proxy = costs.build_proxy(writer_count);
-        let proxy_count =
-            plan.proxy_count.unwrap_or(proxy.count_nodes(serial_budget).next_multiple_of(ZONE_COUNT));
+        let proxy_count = proxy.count_nodes(serial_budget).min(costs.compute_max_proxy_count(serial_budget));
+        let proxy_count = plan.proxy_count.unwrap_or(proxy_count.next_multiple_of(ZONE_COUNT));
 
-        // Every request waits for these roles, so machines that they share are only filled by half.
+        // Every request waits for these roles, so machines that they share are filled only by about half.
         let commit_utilization = costs.build_sequencer(proxy_count, group_count).sum_utilization(voter_count)
             + costs.build_storage().sum_utilization(group_count) * ZONE_COUNT as f64
             + proxy.sum_utilization(proxy_count)
             + costs.build_cache(proxy_count).sum_utilization(width.partition_count) * CACHE_COPY_COUNT as f64
             + costs.build_log_server(proxy_count, group_count, 1).sum_utilization(width.stripe_count)
                 * ZONE_COUNT as f64;
-        let commit_cores = (2.0 * commit_utilization / overcommit).ceil() as usize;
+        let commit_cores = (1.9 * commit_utilization / overcommit).ceil() as usize;
         let mut storage_relay_levels = costs.plan_storage_relays(group_count, serial_budget);
         storage_relay_levels.retain(|_| width.stripe_count == 0);
         let dedicated_count = voter_count

@@ -9,7 +9,7 @@ use folkring_wire::map::{Load, REPLICA_COUNT};
 
 use crate::width::{
     CACHE_COPY_COUNT, CANDIDATE_MEGABYTES_PER_S, LOG_SERVER_LOAD, LOOKUP_LOAD, LOOKUP_MEGABYTES_PER_S,
-    UNFILTERED_FACTOR, Width,
+    STRIPED_TICK_MS, UNFILTERED_LOOKUP_FACTOR, UNFILTERED_PROXY_FACTOR, Width,
 };
 
 /// A third of each budget is kept in reserve, which absorbs a burst of this factor or the loss of one zone.
@@ -31,6 +31,9 @@ const FEED_MEGABYTES_PER_S: f64 = 0.5;
 const WANT_MEGABYTES_PER_S: f64 = 0.06;
 /// In cores: applying the log to a stale filter or to a cache.
 const FOLLOWING_LOAD: f64 = 0.01;
+/// In cores: the requests at all write gateways, and those that pass their filters at all proxies.
+const WRITE_GATEWAY_LOAD: f64 = 0.5;
+const PROXY_LOAD: f64 = 0.33;
 /// In cores: encoding the feed.
 const ENCODING_LOAD: f64 = 0.005;
 /// Above scale 1, the clients' messages grow in size rather than in number.
@@ -124,7 +127,8 @@ impl Costs {
     pub fn new(load: Load, want_count: usize, width: Width, overcommit: f64) -> Self {
         let (scale, tick_factor) = (load.get_request_scale(), overcommit.sqrt());
         // About what a one-core leader derives at this scale.
-        let tick_ms = (5.0 + 1.1 * scale).min(25.0) * tick_factor;
+        let tick_ms = (5.0 + scale * if width.stripe_count > 0 { STRIPED_TICK_MS } else { 1.1 }).min(25.0)
+            * tick_factor;
         Self {
             width,
             want_megabytes_per_s: WANT_MEGABYTES_PER_S * (want_count - 1) as f64,
@@ -155,8 +159,9 @@ impl Costs {
         self.compute_tick_work(2 * self.width.stripe_count.saturating_sub(1))
     }
 
-    fn get_lookup_factor(&self) -> f64 {
-        if self.width.write_gateways_follow_log { 1.0 } else { UNFILTERED_FACTOR }
+    fn compute_lookup_work(&self, processing_load: f64) -> Work {
+        let factor = if self.width.write_gateways_follow_log { 1.0 } else { UNFILTERED_LOOKUP_FACTOR };
+        self.compute_data_work(LOOKUP_MEGABYTES_PER_S, processing_load) * factor
     }
 
     pub fn build_write_gateway(&self) -> Job {
@@ -165,7 +170,7 @@ impl Costs {
             repeated: self.compute_tick_work(3)
                 + self.compute_stream_work(GATEWAY_MEGABYTES_PER_S, FOLLOWING_LOAD)
                     * f64::from(self.width.write_gateways_follow_log),
-            divided: client_packets + self.compute_data_work(19.0, 0.3),
+            divided: client_packets + self.compute_data_work(19.0, WRITE_GATEWAY_LOAD),
         }
     }
 
@@ -179,9 +184,10 @@ impl Costs {
     }
 
     pub fn build_proxy(&self, write_gateway_count: usize) -> Job {
-        let Width { stripe_count, partition_count, .. } = self.width;
+        let Width { stripe_count, partition_count, write_gateways_follow_log } = self.width;
         let mut repeated = self.compute_tick_work(2);
-        let mut divided = self.compute_data_work(9.6, 0.11);
+        let mut divided = self.compute_data_work(9.6, PROXY_LOAD)
+            * if write_gateways_follow_log { 1.0 } else { UNFILTERED_PROXY_FACTOR };
         if stripe_count > 0 {
             repeated = repeated * REPLICA_COUNT as f64;
             divided =
@@ -189,13 +195,18 @@ impl Costs {
         }
         if partition_count > 0 {
             repeated = repeated + self.compute_tick_work(2 * CACHE_COPY_COUNT * partition_count);
-            divided = divided + self.compute_data_work(LOOKUP_MEGABYTES_PER_S, 0.0) * CACHE_COPY_COUNT as f64;
+            divided = divided + self.compute_lookup_work(0.0) * CACHE_COPY_COUNT as f64;
         } else {
             repeated = repeated + self.compute_stream_work(CACHE_MEGABYTES_PER_S, FOLLOWING_LOAD);
         }
-        Job {
-            repeated,
-            divided: self.compute_tick_work(2 * write_gateway_count) + divided * self.get_lookup_factor(),
+        Job { repeated, divided: self.compute_tick_work(2 * write_gateway_count) + divided }
+    }
+
+    /// Without stripes, every proxy exchanges packets with the leader in each tick. Those may take half of its `budget`.
+    pub fn compute_max_proxy_count(&self, budget: f64) -> usize {
+        match self.width.stripe_count {
+            0 => (budget / 2.0 / self.compute_tick_work(2).get_utilization()).ceil() as usize,
+            _ => usize::MAX,
         }
     }
 
@@ -206,7 +217,7 @@ impl Costs {
         Job {
             repeated: self.compute_tick_work(2 + 2 * proxy_count) + self.compute_merge_work(),
             divided: self.compute_data_work(CACHE_MEGABYTES_PER_S * overlap, FOLLOWING_LOAD)
-                + self.compute_data_work(LOOKUP_MEGABYTES_PER_S, LOOKUP_LOAD) * self.get_lookup_factor(),
+                + self.compute_lookup_work(LOOKUP_LOAD),
         }
     }
 

@@ -9,9 +9,11 @@ use crate::capacity::{MAX_FEED_ROOT_COUNT, Model};
 // When each part is used. A scale is per core that a node with one thread can use, and counts only as far as the machines
 // could carry it inline.
 /// Above this, the leader and the followers no longer keep up with the whole log.
-const MAX_INLINE_SCALE: f64 = 5.0;
-/// Above this, following the whole log takes more than a fifth of the budget of a proxy or a write gateway.
-const MAX_FOLLOWED_SCALE: f64 = 5.0;
+const MAX_INLINE_SCALE: f64 = 4.5;
+/// Above this, the proxies spend more on following the whole log than partitions cost.
+const MAX_CACHED_SCALE: f64 = 7.5;
+/// Above this, following it takes more than half of a write gateway's budget. Below, its stale filter saves more than that.
+const MAX_FILTERED_SCALE: f64 = 12.0;
 /// A running cluster keeps a part down to this share of the threshold at which it was added.
 const NARROWING_FACTOR: f64 = 0.8;
 
@@ -20,8 +22,8 @@ const NARROWING_FACTOR: f64 = 0.8;
 const MAX_CACHE_BYTES: f64 = (2_560_u64 << 20) as f64;
 /// Of that, what the partitions are planned to fill.
 const CACHE_FILL_FACTOR: f64 = 0.8;
-const CACHE_BYTES_PER_OFFER: f64 = 90.0;
-const CACHE_BYTES_PER_WANT: f64 = 9.0;
+const CACHE_BYTES_PER_OFFER: f64 = 36.0;
+const CACHE_BYTES_PER_WANT: f64 = 8.0;
 /// Caches take at most one in this many of the cluster's cores.
 const CORES_PER_CACHE: usize = 4;
 /// A proxy asks both copies of a partition, and they are in different zones.
@@ -35,9 +37,12 @@ pub(crate) const LOG_SERVER_LOAD: f64 = 0.04;
 /// The lookups that one copy of the partitions receives, with its replies.
 pub(crate) const LOOKUP_MEGABYTES_PER_S: f64 = 3.0;
 /// Answering those lookups.
-pub(crate) const LOOKUP_LOAD: f64 = 0.03;
-/// The work of proxies and caches grows by this factor without the gateways' stale filters.
-pub(crate) const UNFILTERED_FACTOR: f64 = 1.3;
+pub(crate) const LOOKUP_LOAD: f64 = 0.05;
+/// Without the gateways' stale filters, the proxies' work and the lookups grow by these factors.
+pub(crate) const UNFILTERED_PROXY_FACTOR: f64 = 1.8;
+pub(crate) const UNFILTERED_LOOKUP_FACTOR: f64 = 3.2;
+/// With stripes, the tick that the leader derives grows by this much with each unit of scale.
+pub(crate) const STRIPED_TICK_MS: f64 = 2.7;
 
 /// The counts of stripes, partitions, proxies and storage groups depend on each other, and settle in this many rounds.
 const ROUND_COUNT: usize = 3;
@@ -99,9 +104,9 @@ pub(crate) fn plan_width(map: &ClusterMap) -> Width {
         .min(MAX_PARTITION_COUNT);
     let needs_stripes = exceeds(scale, MAX_INLINE_SCALE, current_stripe_count > 0);
     let needs_partitions = max_partition_count > 1
-        && (exceeds(scale, MAX_FOLLOWED_SCALE, current_partition_count > 0)
+        && (exceeds(scale, MAX_CACHED_SCALE, current_partition_count > 0)
             || exceeds(book_bytes, MAX_CACHE_BYTES, current_partition_count > 0));
-    let needs_filters = !exceeds(scale, MAX_FOLLOWED_SCALE, !map.wide().write_gateways_follow_log);
+    let needs_filters = !exceeds(scale, MAX_FILTERED_SCALE, !map.wide().write_gateways_follow_log);
     let apply_plan = |stripe_count: usize, partition_count: usize| {
         let partition_count =
             plan.cache_partition_count.unwrap_or(partition_count * usize::from(needs_partitions));

@@ -132,7 +132,7 @@ fn surge_adds_proxies_within_20_s_but_no_storage_and_ends_three_minutes_later() 
         model.run_for(20);
         assert_eq!(model.state.map.get_expected_load(), model.load);
         model.run_for(40);
-        assert_eq!(count_write_path_jobs(&model)[..2], [initial_counts[0], 6]);
+        assert_eq!(count_write_path_jobs(&model)[..2], [initial_counts[0], 9]);
         let version = model.state.map.version;
         model.load = Load::SCALE_ONE;
         model.run_for(170);

@@ -171,7 +171,10 @@ fn dead_or_drained_log_servers_and_caches_are_replaced_in_their_zones() {
         let successors = map.wide().stripes[&StripeId(1)].servers;
         assert_eq!(successors.map(|id| map.get_zone(id)), servers.map(|id| before.get_zone(id)));
         assert_eq!(successors.map(|id| servers.contains(&id)), [false, false, true]);
-        assert_eq!(list_jobs(map), list_jobs(&before));
+        let count_wide_nodes = |map: &ClusterMap| {
+            ["log server", "cache"].map(|job| list_jobs(map).iter().filter(|&&other| other == job).count())
+        };
+        assert_eq!(count_wide_nodes(map), [6, 6]);
         assert!(
             map.nodes.values().all(
                 |spec| spec.role == Role::Gateway || !map.retired_machines.contains_key(&spec.machine_id)
@@ -196,10 +199,7 @@ fn cluster_widens_for_a_sustained_load_and_keeps_its_partitions_when_machines_le
     model.run_for(400);
     let before = model.state.map.clone();
     let width = Width::from_map(&before);
-    assert!(
-        width.stripe_count > 1 && width.partition_count > 1 && !width.write_gateways_follow_log,
-        "{width:?}"
-    );
+    assert!(width.stripe_count > 1 && width.partition_count > 1, "{width:?}");
     for machine_id in before.machines.keys().copied().skip(140) {
         model.run_command(AdminCommand::DrainMachine { machine_id }).unwrap();
     }
