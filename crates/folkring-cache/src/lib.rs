@@ -27,7 +27,7 @@ use folkring_wire::{ClusterMap, Settings};
 
 pub use self::follower::{LogFollower, rank_replicas_by_zone};
 use self::ids::{IdFilter, TimedId};
-pub use self::lookups::{CheckWriter, LookupCounts, decode_answers};
+pub use self::lookups::{CheckWriter, LookupCounts, take_answer};
 use self::offers::{LAST_LOOKUP_OFFSET, LAST_PROGRESS_OFFSET, OfferTable};
 pub use self::server::CacheServer;
 use self::warming::Warming;

@@ -173,27 +173,24 @@ fn append_answer(bytes: &mut Vec<u8>, check: &Check, want_limit: usize, answer: 
     }
 }
 
-/// Yields the answer to each of the encoded `checks`, or `None` if only a shard can answer it.
-#[inline]
-pub fn decode_answers<'a>(checks: &'a [u8], mut bytes: &'a [u8]) -> impl Iterator<Item = Option<Answer>> {
-    decode_checks(checks).map(move |(check, _)| {
-        let bytes = &mut bytes;
-        let flags = match take_array(bytes) {
-            [UNKNOWN] => return None,
-            [ID_ABSENT] => return Some(Answer::IdAbsent),
-            [TOO_MANY_WANTS] => return Some(Answer::TooManyWants { want_count: take_value(bytes) }),
-            [flags] => flags,
-        };
-        let state = take_state(bytes, flags, get_offer_id(&check).expect("only an offer has a state"));
-        if let Check::Offer(_) = check {
-            let (identity, wants, closed_at) = take_value(bytes);
-            return Some(Answer::Offer { state, identity, wants, closed_at });
-        }
-        let (member_id, give_good) =
-            (MemberId(take_varint_if(bytes, true)), Good(take_varint_if(bytes, true) as u32));
-        let want = (flags & HAS_WANT != 0).then(|| take_want(bytes));
-        Some(Answer::Leg { state, terms: LegTerms { member_id, give_good, want } })
-    })
+/// Decodes the answer to `check` and advances `bytes` past it. Returns `None` if only a shard can answer it.
+#[inline(always)]
+pub fn take_answer(bytes: &mut &[u8], check: &Check) -> Option<Answer> {
+    let flags = match take_array(bytes) {
+        [UNKNOWN] => return None,
+        [ID_ABSENT] => return Some(Answer::IdAbsent),
+        [TOO_MANY_WANTS] => return Some(Answer::TooManyWants { want_count: take_value(bytes) }),
+        [flags] => flags,
+    };
+    let state = take_state(bytes, flags, get_offer_id(check).expect("only an offer has a state"));
+    if let Check::Offer(_) = check {
+        let (identity, wants, closed_at) = take_value(bytes);
+        return Some(Answer::Offer { state, identity, wants, closed_at });
+    }
+    let (member_id, give_good) =
+        (MemberId(take_varint_if(bytes, true)), Good(take_varint_if(bytes, true) as u32));
+    let want = (flags & HAS_WANT != 0).then(|| take_want(bytes));
+    Some(Answer::Leg { state, terms: LegTerms { member_id, give_good, want } })
 }
 
 #[derive(Default)]
@@ -205,7 +202,7 @@ pub struct LookupCounts {
 }
 
 impl Cache {
-    /// Answers the bytes of a [`CheckWriter`] with those for [`decode_answers`].
+    /// Answers the bytes of a [`CheckWriter`] with those for [`take_answer`].
     pub fn answer_checks(&self, checks: &[u8], counts: &mut LookupCounts) -> Vec<u8> {
         let mut answers = Vec::with_capacity(4 * checks.len());
         let (mut remaining, mut group) = (decode_checks(checks), Vec::with_capacity(PREFETCH_GROUP_SIZE));
@@ -298,6 +295,7 @@ mod tests {
             expected.push(answer.map(|answer| if want_count > want_limit { too_many_wants } else { answer }));
         }
         assert_eq!(expected.len(), lookups.len());
-        assert!(decode_answers(&checks, &answers).eq(expected));
+        let rest = &mut &answers[..];
+        assert!(lookups.iter().map(|(check, _)| take_answer(rest, check)).eq(expected) && rest.is_empty());
     }
 }

@@ -23,7 +23,6 @@ mod replicas;
 mod request;
 mod responder;
 mod rivals;
-mod round;
 mod submitter;
 #[cfg(test)]
 mod tests;
@@ -140,12 +139,11 @@ impl Proxy {
             || !self.awaiting_log.is_empty();
         let is_released = self.barrier.try_release(context, has_work);
         if is_released {
-            let has_late_round = self.partitions.has_open_rounds();
-            let awaits_partitions = self.partitions.start_rounds(context, self.earlier_commit_revisions[1]);
-            self.finish_partition_lookups(context, false);
+            self.partitions.start_round(context, self.earlier_commit_revisions[1]);
+            let awaits_partitions = self.partitions.has_open_rounds();
             self.validator.finish_tick(context);
             self.is_tick_unused = !awaits_partitions;
-            if awaits_partitions && !has_late_round {
+            if awaits_partitions {
                 return;
             }
         }
@@ -344,10 +342,7 @@ impl RoleMachine for Proxy {
                     self.send_batch(context);
                 }
             }
-            Message::CacheReply(reply) => {
-                let is_complete = self.partitions.handle_reply(context, from, reply);
-                self.finish_partition_lookups(context, is_complete);
-            }
+            Message::CacheReply(reply) => self.partitions.handle_reply(context, from, reply),
             Message::Verdicts(reply) => {
                 let leader = self.submitter.record_reply(context, from, &reply);
                 self.handle_verdicts(context, leader, reply)
@@ -410,8 +405,7 @@ impl RoleMachine for Proxy {
         {
             self.resume_awaiting_requests(context);
         }
-        let is_complete = self.partitions.poll(context);
-        self.finish_partition_lookups(context, is_complete);
+        self.finish_partition_rounds(context);
         self.release_backlog(context);
         self.look_up_requests(context);
         self.awaiting_log.first().inspect(|&&(_, deadline)| context.request_poll(deadline));

@@ -16,6 +16,9 @@ use crate::request::{Observation, Request};
 /// Requests whose offers are prefetched together.
 pub(crate) const PREFETCH_GROUP_SIZE: usize = 32;
 
+/// While a request of a round is decided, the one at this index of the remaining ones is prefetched.
+const PREFETCHED_REQUEST_INDEX: usize = 3;
+
 /// Added to the node's counters once per group of requests.
 #[derive(Default)]
 pub(crate) struct LookupCounts {
@@ -98,46 +101,49 @@ impl Proxy {
     fn queue_partition_lookups(&mut self, context: &mut Context) {
         let mut requests = std::mem::take(&mut self.unvalidated);
         for mut request in requests.drain(..) {
-            request.observe_cache(&context.settings, None);
             if request.bypasses_cache
                 || !request.task.can_use_cache()
                 || needs_only_one_shard(context, &request)
             {
+                request.observe_cache(&context.settings, None);
                 self.finish_lookup(context, request, false);
-            } else {
-                // A client can name any version, and a partition must not wait for one that never commits.
-                let named_revision = compute_required_revision(&request).min(self.commit_revision);
-                let required_revision = request.min_revision.max(named_revision);
-                self.partitions.enqueue_request(request, required_revision);
+                continue;
+            }
+            // A client can name any version, and a partition must not wait for one that never commits.
+            let named_revision = compute_required_revision(&request).min(self.commit_revision);
+            let required_revision = request.min_revision.max(named_revision);
+            if self.partitions.enqueue_request(&context.settings, request, required_revision) {
+                self.partitions.start_round(context, self.earlier_commit_revisions[1]);
             }
         }
         self.unvalidated = requests;
         self.lookup_counts.publish_counts(context);
     }
 
-    /// Continues the requests that the partitions have answered. `is_tick_complete` says that no reply of their tick is
-    /// missing, so that the batch for the leader is due.
-    pub(crate) fn finish_partition_lookups(&mut self, context: &mut Context, is_tick_complete: bool) {
-        let mut requests = std::mem::take(&mut self.partitions.finished);
-        for mut request in requests.drain(..) {
-            let required_revision = request.min_revision;
-            let is_behind =
-                |answer: &Observation| !answer.is_missing() && answer.revision < required_revision;
-            if request.observations.iter().any(is_behind) {
-                context.count_event("proxy_cache_waits");
-                request.has_awaited_partition = true;
-                self.start_attempt(context, request, false);
-            } else {
-                request.has_awaited_partition = false;
-                self.finish_lookup(context, request, true);
+    /// Decides the requests of the complete rounds. After the last round of a tick, it sends the batch to the leader.
+    pub(crate) fn finish_partition_rounds(&mut self, context: &mut Context) {
+        while let Some((mut round, is_tick_complete)) = self.partitions.take_complete_round(context) {
+            let (mut requests, mut answers) =
+                (std::mem::take(&mut round.requests).into_iter(), round.read_answers());
+            while let Some(mut request) = requests.next() {
+                requests.as_slice().get(PREFETCHED_REQUEST_INDEX).inspect(|later| later.prefetch_fields());
+                answers.observe_request(&context.settings, &mut request);
+                let is_behind =
+                    |answer: &Observation| !answer.is_missing() && answer.revision < request.min_revision;
+                request.has_awaited_partition = request.observations.iter().any(is_behind);
+                if request.has_awaited_partition {
+                    context.count_event("proxy_cache_waits");
+                    self.start_attempt(context, request, false);
+                } else {
+                    self.finish_lookup(context, request, true);
+                }
             }
-        }
-        self.partitions.finished = requests;
-        self.lookup_counts.publish_counts(context);
-        if is_tick_complete {
-            self.validator.finish_tick(context);
-            self.is_tick_unused = true;
-            self.send_batch(context);
+            self.lookup_counts.publish_counts(context);
+            if is_tick_complete {
+                self.validator.finish_tick(context);
+                self.is_tick_unused = true;
+                self.send_batch(context);
+            }
         }
     }
 

@@ -1,11 +1,12 @@
 //! The state of a request inside the proxy.
 
+use folkring_book::store::prefetch_address;
 use folkring_book::{Refusal, Revision, UnixMillis, UnknownCause, WriteResult};
 use folkring_cache::Cache;
 use folkring_wire::batch::Position;
 use folkring_wire::message::Origin;
 use folkring_wire::task::{Response, Task};
-use folkring_wire::validation::Answer;
+use folkring_wire::validation::{Answer, Check};
 use folkring_wire::{Instant, Settings, StageTimes};
 use smallvec::SmallVec;
 
@@ -94,26 +95,43 @@ impl RequestState {
         }
     }
 
+    #[inline]
+    pub(crate) fn prefetch_fields(&self) {
+        let start = std::ptr::from_ref(self).cast::<u8>();
+        (0..size_of::<Self>()).step_by(64).for_each(|offset| prefetch_address(start.wrapping_add(offset)));
+    }
+
     /// Replaces the observations with those that `cache` can give.
     #[inline]
     pub(crate) fn observe_cache(&mut self, settings: &Settings, cache: Option<&Cache>) {
+        self.replace_observations(settings, |check| {
+            let (cache, answer) = (cache?, cache?.answer_check(check)?);
+            let observation = Observation { answer, revision: cache.revision(), log_time: cache.log_time() };
+            Some((observation, cache.get_covering_position()))
+        });
+    }
+
+    /// `observe` returns the observation of a check with its position, or `None` if it is missing.
+    #[inline(always)]
+    pub(crate) fn replace_observations(
+        &mut self,
+        settings: &Settings,
+        mut observe: impl FnMut(Check) -> Option<(Observation, Position)>,
+    ) {
         self.observations.clear();
         self.positions.clear();
-        let (mut hit_count, mut check_count) = (0, 1);
+        let mut check_count = 1;
         self.task.visit_named_offers(|_, _| check_count += 1);
         self.observations.reserve_exact(check_count);
-        self.task.visit_checks(settings, |check| {
-            self.observations.push(match cache.and_then(|cache| Some((cache, cache.answer_check(check)?))) {
-                Some((cache, answer)) => {
-                    hit_count += 1;
-                    Observation { answer, revision: cache.revision(), log_time: cache.log_time() }
+        self.task.visit_checks(settings, |check| match observe(check) {
+            Some((observation, position)) => {
+                self.observations.push(observation);
+                if !self.positions.contains(&position) {
+                    self.positions.push(position);
                 }
-                None => Observation::MISSING,
-            });
+            }
+            None => self.observations.push(Observation::MISSING),
         });
-        if let Some(cache) = cache.filter(|_| hit_count > 0) {
-            self.positions.push(cache.get_covering_position());
-        }
     }
 
     /// Returns the response for a write whose weight is too low for the offer that an observation shows.

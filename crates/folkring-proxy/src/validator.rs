@@ -5,11 +5,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use folkring_book::Revision;
 use folkring_role::Context;
 use folkring_stream::relay::{group_parts, send_parts};
-use folkring_wire::codec::decode_values;
+use folkring_wire::codec::{append_value, decode_values};
 use folkring_wire::map::REPLICA_COUNT;
+use folkring_wire::reply_size::DEFAULT_WANT_LIMIT;
 use folkring_wire::validation::{BatchName, Check, ValidationPart, ValidationReply};
 use folkring_wire::{Instant, NodeId, ShardId};
 use smallvec::SmallVec;
@@ -17,7 +19,6 @@ use smallvec::SmallVec;
 use crate::allocate_batch_name;
 use crate::replicas::{ReplicaSelector, Suspicion};
 use crate::request::{Observation, Request};
-use crate::round::{PartBuilder, RoundRequests, Target};
 
 /// Bounds the size of a reply and the time that a replica spends on one message.
 const MAX_ROUND_REQUESTS: usize = 1_024;
@@ -25,17 +26,28 @@ const MAX_ROUND_REQUESTS: usize = 1_024;
 const MAX_HITS_PER_MISS: usize = 8;
 const COLLECTED_TICK_COUNT: u32 = 4;
 
+#[derive(Default)]
+struct PartBuilder {
+    checks: Vec<u8>,
+    want_limits: Vec<(usize, usize)>,
+    targets: Vec<(u16, u16)>,
+    min_revision: Revision,
+}
+
 struct Part {
-    /// Each attempt replaces its `replica`.
-    part: ValidationPart,
-    targets: Vec<Target>,
+    checks: Bytes,
+    want_limits: Vec<(usize, usize)>,
+    /// The request index and observation index of each check.
+    targets: Vec<(u16, u16)>,
+    min_revision: Revision,
     replicas: [NodeId; REPLICA_COUNT],
     attempt_count: usize,
     next_attempt_at: Instant,
 }
 
 struct Round {
-    requests: RoundRequests,
+    /// Each unfinished request with its number of missing observations.
+    requests: Vec<Option<(Request, usize)>>,
     parts: Vec<Part>,
     started_at: Instant,
 }
@@ -73,7 +85,7 @@ impl Validator {
     pub(crate) fn count_recent_requests(&self, context: &mut Context) -> usize {
         let max_age = context.settings.stream_heartbeat();
         let rounds = self.rounds.values().filter(|round| !context.is_due(round.started_at + max_age));
-        self.queue.len() + rounds.map(|round| round.requests.count_unfinished()).sum::<usize>()
+        self.queue.len() + rounds.map(|round| round.requests.iter().flatten().count()).sum::<usize>()
     }
 
     /// Call it when all requests of a tick have arrived.
@@ -147,7 +159,7 @@ impl Validator {
             for replica in round.parts.iter().flat_map(|part| part.replicas) {
                 self.selector.suspect_replica(replica, Suspicion::Unresponsive);
             }
-            self.failed.extend(round.requests.take_unfinished());
+            self.failed.extend(round.requests.drain(..).flatten().map(|(request, _)| request));
             false
         });
         self.selector.send_probes(context, commit_revision, |context| {
@@ -159,7 +171,7 @@ impl Validator {
         let request_count = self.queue.len().min(MAX_ROUND_REQUESTS);
         let mut builders: Vec<PartBuilder> =
             context.map().shards.iter().map(|_| PartBuilder::default()).collect();
-        let mut requests = RoundRequests::default();
+        let mut requests = Vec::with_capacity(request_count);
         let mut checks = SmallVec::<[(ShardId, usize, Check); 9]>::new();
         for request in self.queue.drain(..request_count) {
             checks.clear();
@@ -177,29 +189,32 @@ impl Validator {
             let want_limit = request.task.compute_want_limit();
             for (shard_id, observation_index, check) in &checks {
                 let builder = &mut builders[shard_id.index()];
-                builder.append_check(
-                    check,
-                    want_limit,
-                    (requests.get_next_index(), *observation_index as u16),
-                );
+                if want_limit > DEFAULT_WANT_LIMIT {
+                    builder.want_limits.push((builder.targets.len(), want_limit));
+                }
+                append_value(&mut builder.checks, check);
+                builder.targets.push((requests.len() as u16, *observation_index as u16));
                 builder.min_revision = builder.min_revision.max(request.min_revision);
             }
-            requests.add_request(request, checks.len());
+            requests.push(Some((request, checks.len())));
         }
-        let request_count = requests.get_next_index();
-        if request_count == 0 {
+        if requests.is_empty() {
             return;
         }
         let used_builders =
             (0..).map(ShardId).zip(builders).filter(|(_, builder)| !builder.targets.is_empty());
-        let parts = used_builders.map(|(shard_id, builder)| {
-            let replicas = self.selector.rank_replicas(context, shard_id);
-            let (part, targets) = builder.into_part(replicas[0]);
-            Part { part, targets, replicas, attempt_count: 0, next_attempt_at: context.now }
+        let parts = used_builders.map(|(shard_id, builder)| Part {
+            checks: builder.checks.into(),
+            want_limits: builder.want_limits,
+            targets: builder.targets,
+            min_revision: builder.min_revision,
+            replicas: self.selector.rank_replicas(context, shard_id),
+            attempt_count: 0,
+            next_attempt_at: context.now,
         });
         let round = Round { parts: parts.collect(), requests, started_at: context.now };
         context.count_event("proxy_validation_rounds");
-        context.add_to_counter("proxy_shard_validations", request_count.into());
+        context.add_to_counter("proxy_shard_validations", round.requests.len() as u64);
         self.rounds.insert(allocate_batch_name(context, &mut self.last_sequence), round);
     }
 }
@@ -215,7 +230,12 @@ impl Round {
                 context.count_event("proxy_hedged_parts");
             }
             let replica = part.replicas[part.attempt_count % REPLICA_COUNT];
-            due_parts.push(ValidationPart { replica, ..part.part.clone() });
+            due_parts.push(ValidationPart {
+                replica,
+                min_revision: part.min_revision,
+                checks: part.checks.clone(),
+                want_limits: part.want_limits.clone(),
+            });
             part.next_attempt_at =
                 context.now + selector.get_hedge_delay(context) * (1 << part.attempt_count.min(8));
             part.attempt_count += 1;
@@ -226,12 +246,20 @@ impl Round {
 
     fn record_answers(&mut self, part: &Part, reply: &ValidationReply, validated: &mut Vec<Request>) {
         let revision = reply.position.revision;
-        assert!(revision >= part.part.min_revision, "replica {} answered below min_revision", reply.replica);
+        assert!(revision >= part.min_revision, "replica {} answered below min_revision", reply.replica);
         let mut answers = decode_values(reply.answers.as_deref().unwrap_or_default());
-        for &target in &part.targets {
+        for &(request_index, observation_index) in &part.targets {
+            let entry = &mut self.requests[usize::from(request_index)];
+            let (request, missing_count) = entry.as_mut().expect("a request stays until its last answer");
             let answer = answers.next().expect("a reply has one answer per check");
-            let observation = Observation { answer, revision, log_time: reply.log_time };
-            validated.extend(self.requests.finish_check(target, Some((observation, reply.position))));
+            request.observations[usize::from(observation_index)] =
+                Observation { answer, revision, log_time: reply.log_time };
+            if !request.positions.contains(&reply.position) {
+                request.positions.push(reply.position);
+            }
+            *missing_count -= 1;
+            validated
+                .extend(entry.take_if(|(_, missing_count)| *missing_count == 0).map(|(request, _)| request));
         }
     }
 }

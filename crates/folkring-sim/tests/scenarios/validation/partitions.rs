@@ -80,7 +80,7 @@ fn writes_need_no_shard_and_proxies_receive_no_log() {
 }
 
 #[test]
-fn paused_copy_delays_no_write() {
+fn paused_copy_sends_no_check_to_the_shards() {
     for copy_index in 0..2 {
         run_partitioned_scenario(|fixture| {
             let copy = list_copies(fixture, fixture.offers[0].offer_id.slot())[copy_index];
@@ -133,27 +133,58 @@ fn copy_that_is_still_filling_does_not_send_checks_to_the_shards() {
     });
 }
 
-/// The lagging copy is the faster one, but it must wait for the revision that the other has shown.
+/// The copy that the first gateway's proxy asks first for the first offer.
+fn find_preferred_copy(fixture: &Fixture) -> NodeId {
+    let map = &fixture.cluster.map;
+    let partition_id = map.find_partition(fixture.offers[0].offer_id.slot()).unwrap();
+    map.list_caches(map.nodes[&fixture.gateways[0]].request_targets[0], partition_id)[0]
+}
+
+/// The copy must wait for the commit revision of two heartbeats ago, so the other one answers first.
 #[test]
-fn lagging_copy_does_not_win_with_an_old_state() {
+fn lagging_copy_is_left_within_two_heartbeats() {
     run_partitioned_scenario(|fixture| {
-        let (copies, gateway) =
-            (list_copies(fixture, fixture.offers[0].offer_id.slot()), fixture.gateways[0]);
-        stop_log(fixture, vec![copies[0]]);
-        slow_down_copy(fixture, copies[1]);
+        let gateway = fixture.gateways[0];
+        stop_log(fixture, vec![find_preferred_copy(fixture)]);
         let cancel = create_timed_request(fixture, fixture.build_cancel(), 0);
         expect_commit(fixture.execute_write(&cancel, Some(gateway)));
-        let candidate_counts = [0, 1].map(|_| {
-            let slot = fixture.offers[0].offer_id.slot();
-            let proposal = create_proposal(fixture, |fixture, id_slot| {
-                fixture.cluster.map.find_partition(id_slot) == fixture.cluster.map.find_partition(slot)
-            });
-            let reason = expect_rejection(fixture.execute_write(&proposal, Some(gateway)));
-            assert_eq!(reason, RejectionReason::OfferClosed);
-            fixture.run_for(5 * MILLISECOND);
-            get_counter(fixture, "sequencer_candidates")
-        });
-        assert_eq!(candidate_counts[0], candidate_counts[1]);
+        fixture.run_for(130 * MILLISECOND);
+        let names = ["sequencer_candidates", "proxy_validation_rounds"];
+        let initial_counts = names.map(|name| get_counter(fixture, name));
+        let proposal = create_proposal(fixture, |_, _| true);
+        let reason = expect_rejection(fixture.execute_write(&proposal, Some(gateway)));
+        assert_eq!(reason, RejectionReason::OfferClosed);
+        assert_eq!(names.map(|name| get_counter(fixture, name)), initial_counts);
+    });
+}
+
+#[test]
+fn slow_copy_delays_one_lookup_and_gets_its_traffic_back_later() {
+    run_partitioned_scenario(|fixture| {
+        let (copy, gateway) = (find_preferred_copy(fixture), fixture.gateways[0]);
+        // Returns the hedges and the copy's checks during 20 fills.
+        let run_fills = |fixture: &mut Fixture| {
+            let read_counts = |fixture: &mut Fixture| {
+                fixture.run_for(600 * MILLISECOND);
+                [
+                    get_counter(fixture, "proxy_hedged_partition_lookups"),
+                    fixture.cluster.get_process_counter(copy, "cache_checks"),
+                ]
+            };
+            let initial_counts = read_counts(fixture);
+            for _ in 0..20 {
+                let fill = create_timed_request(fixture, fixture.build_fill(1), 0);
+                expect_commit(fixture.execute_write(&fill, Some(gateway)));
+            }
+            let counts = read_counts(fixture);
+            [counts[0] - initial_counts[0], counts[1] - initial_counts[1]]
+        };
+        assert_eq!(run_fills(fixture), [0, 40]);
+        fixture.cluster.cpu_costs.insert(copy, CpuCost { per_message: 10 * MILLISECOND, per_request: 0 });
+        assert!(matches!(run_fills(fixture), [1, ..=2]));
+        fixture.cluster.cpu_costs.clear();
+        fixture.run_for(2 * SECOND);
+        assert_eq!(run_fills(fixture), [0, 40]);
     });
 }
 
@@ -326,7 +357,7 @@ fn partition_sends_a_wide_offer_only_to_a_write_that_has_paid_for_it() {
             Operation::Cancel { member_id: offer.member_id, offer_id: offer.offer_id },
         );
         fixture.assert_branch_reached("gateway_readmitted_writes");
-        assert_eq!(large_count.get(), 2, "each copy sends the offer once");
+        assert_eq!(large_count.get(), 1);
     });
 }
 
