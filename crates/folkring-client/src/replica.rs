@@ -21,11 +21,18 @@ use self::ranking::Rankings;
 pub type OfferIndex = u32;
 
 #[derive(Debug, Clone, PartialEq)]
-struct ExtendedTerms {
+struct ConstrainedTerms {
     wants: Box<[Want]>,
     lot_size: u64,
     minimum_fill: u64,
     expires_at: Option<UnixMillis>,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+enum Terms {
+    OneWant(Want),
+    SeveralWants(Box<[Want]>),
+    Constrained(Box<ConstrainedTerms>),
 }
 
 /// An open offer.
@@ -42,19 +49,27 @@ pub struct ReplicaOffer {
     is_changed: bool,
     /// Whether a refresh has begun, and has not inserted this offer again.
     is_unconfirmed: bool,
-    first_want: Want,
-    extended: Option<Box<ExtendedTerms>>,
+    terms: Terms,
 }
 
 impl ReplicaOffer {
     fn new(offer: &Offer) -> Option<Self> {
         let &Offer { offer_id, version, member_id, give_good, quantity, filled_quantity, .. } = offer;
         let &Offer { lot_size, minimum_fill, expires_at, .. } = offer;
-        let is_extended = offer.wants.len() > 1 || lot_size > 0 || minimum_fill > 0 || expires_at.is_some();
-        let extended = is_extended.then(|| {
-            Box::new(ExtendedTerms { wants: offer.wants[..].into(), lot_size, minimum_fill, expires_at })
-        });
-        let first_want = *offer.wants.first().filter(|_| offer.status == OfferStatus::Open)?;
+        let terms = match offer.wants[..] {
+            _ if offer.status != OfferStatus::Open => return None,
+            [] => return None,
+            ref wants if lot_size > 0 || minimum_fill > 0 || expires_at.is_some() => {
+                Terms::Constrained(Box::new(ConstrainedTerms {
+                    wants: wants.into(),
+                    lot_size,
+                    minimum_fill,
+                    expires_at,
+                }))
+            }
+            [want] => Terms::OneWant(want),
+            ref wants => Terms::SeveralWants(wants.into()),
+        };
         Some(Self {
             offer_id,
             version,
@@ -65,46 +80,54 @@ impl ReplicaOffer {
             is_open: true,
             is_changed: false,
             is_unconfirmed: false,
-            first_want,
-            extended,
+            terms,
         })
     }
 
     /// After a restore, the same id and version can have other terms.
     fn has_same_fields(&self, other: &Self) -> bool {
         let list_numbers = |offer: &Self| {
-            (
-                offer.version,
-                offer.member_id,
-                offer.give_good,
-                offer.quantity,
-                offer.filled_quantity,
-                offer.first_want,
-            )
+            (offer.version, offer.member_id, offer.give_good, offer.quantity, offer.filled_quantity)
         };
-        list_numbers(self) == list_numbers(other) && self.extended == other.extended
+        list_numbers(self) == list_numbers(other) && self.terms == other.terms
     }
 
+    #[inline]
     pub fn remaining_quantity(&self) -> u64 {
         self.quantity - self.filled_quantity
     }
 
+    #[inline]
     pub fn wants(&self) -> &[Want] {
-        self.extended.as_ref().map_or(std::slice::from_ref(&self.first_want), |terms| &terms.wants)
+        match &self.terms {
+            Terms::OneWant(want) => std::slice::from_ref(want),
+            Terms::SeveralWants(wants) => wants,
+            Terms::Constrained(terms) => &terms.wants,
+        }
     }
 
+    #[inline]
+    fn constraints(&self) -> Option<&ConstrainedTerms> {
+        if let Terms::Constrained(terms) = &self.terms { Some(terms) } else { None }
+    }
+
+    #[inline]
     pub fn lot_size(&self) -> u64 {
-        self.extended.as_ref().map_or(0, |terms| terms.lot_size)
+        self.constraints().map_or(0, |terms| terms.lot_size)
     }
 
+    #[inline]
     pub fn minimum_fill(&self) -> u64 {
-        self.extended.as_ref().map_or(0, |terms| terms.minimum_fill)
+        self.constraints().map_or(0, |terms| terms.minimum_fill)
     }
 
+    #[inline]
     pub fn expires_at(&self) -> Option<UnixMillis> {
-        self.extended.as_ref()?.expires_at
+        self.constraints()?.expires_at
     }
 }
+
+const _: () = assert!(size_of::<ReplicaOffer>() <= 80);
 
 /// Insert a snapshot's offers, then apply each feed frame with [`BookReplica::apply_frame`].
 #[derive(Default)]
@@ -237,7 +260,8 @@ impl BookReplica {
         if let Some(by_good) = self.by_good.get_mut() {
             by_good.remove_offer(index, offer);
         }
-        (offer.is_open, offer.is_unconfirmed, offer.extended) = (false, false, None);
+        (offer.is_open, offer.is_unconfirmed, offer.terms) =
+            (false, false, Terms::SeveralWants(Box::default()));
         self.free_indexes.push(index);
     }
 
