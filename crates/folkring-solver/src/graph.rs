@@ -142,6 +142,12 @@ impl Graph {
         EdgeEntries { outgoing, incoming: Edge { other_vertex: source, ..outgoing } }
     }
 
+    /// Whether one of the offer's alternatives has a non-negative margin.
+    pub fn is_generous(&self, offer_index: OfferIndex, offer: &ReplicaOffer) -> bool {
+        (0..offer.wants().len())
+            .any(|want_index| self.build_edges(offer_index, offer, want_index).outgoing.margin() >= 0)
+    }
+
     pub fn insert_offer(&mut self, offer_index: OfferIndex, offer: &ReplicaOffer) {
         for (want_index, want) in offer.wants().iter().enumerate() {
             self.add_vertices(offer.give_good, want);

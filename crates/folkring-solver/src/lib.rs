@@ -15,6 +15,7 @@ mod round;
 mod runner;
 mod scan;
 mod search;
+mod seeds;
 mod solver;
 mod sweep;
 mod valuation;

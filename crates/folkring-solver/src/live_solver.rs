@@ -128,8 +128,8 @@ impl LiveSolver {
         {
             let offer_ids = entry.remove();
             offer_ids.iter().for_each(|&offer_id| self.solver.release_offer(offer_id));
-            // The remainder of a seed that had one loop is likely to have another.
-            offer_ids.last().inspect(|&&seed_id| self.solver.prioritize_offer(seed_id));
+            // The remainder of an offer that had one loop is likely to have another.
+            offer_ids.iter().for_each(|&offer_id| self.solver.prioritize_offer(offer_id));
         }
         for queue in [&mut self.rejected, &mut self.unconfirmed] {
             while let Some((_, offer_id)) = queue.pop_front_if(|(deadline, _)| *deadline <= Instant::now()) {

@@ -4,9 +4,8 @@
 //! take seeds from a shared queue instead of dividing them in advance. The queue's lock also orders the
 //! reservations, which keeps the loops of a round disjoint.
 
-use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use folkring_book::Leg;
 use folkring_client::replica::{BookReplica, OfferIndex};
@@ -15,51 +14,14 @@ use rayon::prelude::*;
 
 use crate::graph::Graph;
 use crate::reservations::Reservations;
-use crate::scan::Scan;
 use crate::search::{Search, SearchLimits, SearchResult};
-use crate::sweep::Sweep;
+use crate::seeds::{SeedSource, Seeds};
 
 const RECENT_LIMITS: SearchLimits = SearchLimits { beam_width: 32, max_step_count: 1 << 10, is_sweep: false };
+/// For a second search.
+const GENEROUS_LIMITS: SearchLimits = SearchLimits::for_generous_seed(128);
 /// Most seeds of a sweep have a negative margin, and cost less than a contended lock.
 const SWEEP_SEEDS_PER_LOCK: usize = 32;
-
-pub(crate) struct Seeds {
-    /// Posts and edits, newest last.
-    pub recent: VecDeque<OfferIndex>,
-    pub scan: Scan,
-    pub sweep: Sweep,
-    /// For each [`SeedSource`], its search time divided by its share, beyond that of the source that is furthest behind.
-    weighted_times: [Duration; 3],
-}
-
-#[derive(Clone, Copy)]
-enum SeedSource {
-    Recent,
-    Scan,
-    Sweep,
-}
-
-/// How the sources divide the time while all have seeds. Recent seeds win the races, but must not starve the others.
-const TIME_SHARES: [u32; 3] = [24, 8, 1];
-
-impl Seeds {
-    pub fn new(sweep: Sweep) -> Self {
-        Self { recent: VecDeque::new(), scan: Scan::default(), sweep, weighted_times: Default::default() }
-    }
-
-    /// Weighted fair queueing. A source without seeds saves up no time.
-    fn select_source(&mut self) -> SeedSource {
-        let sources =
-            [(SeedSource::Recent, !self.recent.is_empty()), (SeedSource::Scan, self.scan.is_active())];
-        let sources = sources.into_iter().filter_map(|(source, has_seeds)| has_seeds.then_some(source));
-        let source =
-            sources.chain([SeedSource::Sweep]).min_by_key(|&source| self.weighted_times[source as usize]);
-        let source = source.expect("the sweep is always a source");
-        let min_time = self.weighted_times[source as usize];
-        self.weighted_times = self.weighted_times.map(|time| time.saturating_sub(min_time));
-        source
-    }
-}
 
 pub(crate) struct Round<'a, F> {
     book: &'a BookReplica,
@@ -94,42 +56,38 @@ impl<'a, F: Fn(usize) -> bool + Sync> Round<'a, F> {
         let mut loops = Vec::new();
         let mut seeds = self.seeds.lock();
         let mut has_sweep_seeds = true;
-        while !self.is_stopped() && (has_sweep_seeds || !seeds.recent.is_empty()) {
-            let source = if has_sweep_seeds { seeds.select_source() } else { SeedSource::Recent };
+        while !self.is_stopped()
+            && let Some(source) = seeds.select_source(has_sweep_seeds)
+        {
             let started_at = Instant::now();
             match source {
-                SeedSource::Recent => {
-                    let seed_index = seeds.recent.pop_back().expect("the selected source has a seed");
+                SeedSource::Generous | SeedSource::Strict => {
+                    let seed_index = seeds.pop_recent(source);
                     MutexGuard::unlocked(&mut seeds, || {
-                        self.search_seed(seed_index, RECENT_LIMITS, &mut loops)
+                        loops.extend(self.search_recent_seed(seed_index, source))
                     });
                 }
                 SeedSource::Scan => {
-                    let task = seeds.scan.take_task(self.graph);
-                    MutexGuard::unlocked(&mut seeds, || {
-                        let limits = task.limits();
-                        for seed_index in task.list_seeds(self.graph) {
-                            self.search_seed(seed_index, limits, &mut loops);
-                        }
-                    });
+                    if let Some((seed_index, limits)) = seeds.scan.take_seed(self.graph) {
+                        MutexGuard::unlocked(&mut seeds, || {
+                            loops.extend(self.reserve_loop(seed_index, limits))
+                        });
+                    }
                 }
                 SeedSource::Sweep => {
                     has_sweep_seeds =
                         MutexGuard::unlocked(&mut seeds, || self.search_sweep_seeds(&mut loops));
                 }
             }
-            seeds.weighted_times[source as usize] += started_at.elapsed() / TIME_SHARES[source as usize];
+            seeds.record_time(source, started_at.elapsed());
         }
         loops
     }
 
-    fn search_seed(&self, seed_index: OfferIndex, limits: SearchLimits, loops: &mut Vec<Vec<Leg>>) {
-        match Search::new(self.book, self.graph, self.reservations, limits).find_loop(seed_index) {
-            SearchResult::Found(legs) if self.reserve_offers(&legs) => loops.push(legs),
-            // Another thread reserved one of the offers during this search.
-            SearchResult::Found(_) => self.seeds.lock().recent.push_back(seed_index),
-            SearchResult::NotFound | SearchResult::StepLimitReached => {}
-        }
+    fn search_recent_seed(&self, seed_index: OfferIndex, source: SeedSource) -> Option<Vec<Leg>> {
+        let is_generous = matches!(source, SeedSource::Generous);
+        (self.reserve_loop(seed_index, RECENT_LIMITS))
+            .or_else(|| is_generous.then(|| self.reserve_loop(seed_index, GENEROUS_LIMITS))?)
     }
 
     /// Returns whether the pass had any seed left.
@@ -145,9 +103,9 @@ impl<'a, F: Fn(usize) -> bool + Sync> Round<'a, F> {
             let result = Search::new(self.book, self.graph, excluded, limits).find_loop(seed_index);
             match &result {
                 SearchResult::Found(legs) if self.reserve_offers(legs) => loops.push(legs.clone()),
-                // The other passes repeat for such a seed.
+                // The seed can have another loop without a reserved offer. The other passes repeat for such a seed.
                 SearchResult::Found(_) if is_exhaustive => {
-                    loops.extend(self.reserve_other_loop(seed_index, limits))
+                    loops.extend(self.reserve_loop(seed_index, limits))
                 }
                 _ => {}
             }
@@ -161,8 +119,8 @@ impl<'a, F: Fn(usize) -> bool + Sync> Round<'a, F> {
         !seed_indexes.is_empty()
     }
 
-    /// A seed whose first loop has a reserved offer can have another loop without one.
-    fn reserve_other_loop(&self, seed_index: OfferIndex, limits: SearchLimits) -> Option<Vec<Leg>> {
+    /// Searches again if another thread has reserved one of the offers meanwhile.
+    fn reserve_loop(&self, seed_index: OfferIndex, limits: SearchLimits) -> Option<Vec<Leg>> {
         loop {
             match Search::new(self.book, self.graph, self.reservations, limits).find_loop(seed_index) {
                 SearchResult::Found(legs) if self.reserve_offers(&legs) => return Some(legs),

@@ -38,6 +38,13 @@ pub(crate) struct SearchLimits {
     pub is_sweep: bool,
 }
 
+impl SearchLimits {
+    /// Finds only the loops that start with a non-negative margin of the seed.
+    pub const fn for_generous_seed(beam_width: usize) -> Self {
+        Self { beam_width, max_step_count: 32 * beam_width, is_sweep: true }
+    }
+}
+
 pub(crate) enum SearchResult {
     Found(Vec<Leg>),
     NotFound,

@@ -9,11 +9,11 @@ use rustc_hash::FxHashSet;
 
 use crate::graph::Graph;
 use crate::reservations::Reservations;
-use crate::round::{Round, Seeds};
+use crate::round::Round;
+use crate::scan::Scan;
+use crate::seeds::Seeds;
 use crate::sweep::Sweep;
 
-/// Older posts and edits are left to the scan and the sweep.
-const MAX_RECENT_COUNT: usize = 1 << 14;
 const MIN_INSERTIONS_PER_REBUILD: usize = 256;
 
 pub enum RoundResult {
@@ -46,7 +46,10 @@ impl Solver {
         Self {
             graph: Graph::build(&book),
             insertions_until_rebuild: book.len().max(MIN_INSERTIONS_PER_REBUILD),
-            seeds: Seeds::new(Sweep::new(book.index_limit(), start_position, Self::ALL_REVISIONS)),
+            seeds: Seeds::new(
+                Scan::new(start_position.into()),
+                Sweep::new(book.index_limit(), start_position, Self::ALL_REVISIONS),
+            ),
             book,
             reservations: Reservations::default(),
             discarded_reservations: FxHashSet::default(),
@@ -163,10 +166,9 @@ impl Solver {
     }
 
     fn enqueue_seed(&mut self, index: OfferIndex) {
-        if self.seeds.recent.len() == MAX_RECENT_COUNT {
-            self.seeds.recent.pop_front();
+        if let Some(offer) = self.book.get_by_index(index) {
+            self.seeds.push_recent(index, self.graph.is_generous(index, offer));
         }
-        self.seeds.recent.push_back(index);
     }
 
     /// Makes an offer of a found loop available again, once the replica reflects the proposal's result.
@@ -184,7 +186,7 @@ impl Solver {
         let fills = list_fills(&self.book, legs, version);
         self.apply_frame(&fills, version);
         legs.iter().for_each(|leg| self.release_offer(leg.offer_id));
-        legs.last().inspect(|seed| self.prioritize_offer(seed.offer_id));
+        legs.iter().for_each(|leg| self.prioritize_offer(leg.offer_id));
         fills
     }
 
@@ -198,7 +200,7 @@ impl Solver {
     /// Runs one round of searches. Before each search, `should_stop` receives the number of loops found so far.
     /// The round may also end earlier.
     pub fn search_loops(&mut self, should_stop: impl Fn(usize) -> bool + Sync) -> RoundResult {
-        if self.seeds.recent.is_empty() && !self.seeds.sweep.prepare_pass() {
+        if !self.seeds.has_recent() && !self.seeds.sweep.prepare_pass() {
             return RoundResult::Idle;
         }
         if self.seeds.sweep.take_level_change() {

@@ -10,8 +10,8 @@ use folkring_client::replica::OfferIndex;
 use crate::search::{SearchLimits, SearchResult, UNLIMITED_BEAM_WIDTH};
 
 const SWEEP_LIMITS: [SearchLimits; 3] = [
-    SearchLimits { beam_width: 32, max_step_count: 1 << 10, is_sweep: true },
-    SearchLimits { beam_width: 1 << 10, max_step_count: 1 << 15, is_sweep: true },
+    SearchLimits::for_generous_seed(32),
+    SearchLimits::for_generous_seed(1024),
     SearchLimits { beam_width: UNLIMITED_BEAM_WIDTH, max_step_count: 1 << 21, is_sweep: true },
 ];
 

@@ -1,7 +1,10 @@
 //! Measures the solvers from the feed alone: which planted loops they clear, and how soon after its last post a loop clears.
 
+use std::collections::BTreeMap;
+
 use folkring_book::limits::{MAX_LEG_COUNT, MIN_LEG_COUNT};
-use folkring_book::{Offer, OfferChange, OfferId, UnixMillis};
+use folkring_book::{MemberId, Offer, OfferChange, OfferId, UnixMillis};
+use folkring_solver::{LegLimits, compute_quantities};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
@@ -10,22 +13,31 @@ use crate::latencies::Latencies;
 
 /// A planted loop counts as missed if it can still clear this long after its last post.
 pub const RECALL_TIMEOUT_MS: u64 = 10_000;
-/// A loop no longer exists when one of its offers has less than this share left.
-const MIN_REMAINING_SHARE: f64 = 0.01;
 
 #[derive(Default)]
 struct PlantedLoop {
-    posted_count: usize,
+    /// The posted legs by member, which is the reverse of the leg order.
+    legs: BTreeMap<MemberId, LegLimits>,
     last_post_ms: UnixMillis,
     /// When it cleared or ceased to exist, and whether it cleared.
     end: Option<(UnixMillis, bool)>,
+}
+
+impl PlantedLoop {
+    /// Records the end of a completely posted loop that has no valid quantities left.
+    fn check_existence(&mut self, loop_index: u64, time_ms: UnixMillis) {
+        let legs = Vec::from_iter(self.legs.values().rev().copied());
+        if legs.len() == count_planted_legs(loop_index) && compute_quantities(&legs).is_none() {
+            self.end.get_or_insert((time_ms, false));
+        }
+    }
 }
 
 #[derive(Debug, Default, Serialize)]
 pub struct Recall {
     pub planted_count: u64,
     pub cleared_count: u64,
-    /// Other loops exhausted one of their offers in time.
+    /// Other loops took so much of their offers in time that no valid quantities remain.
     pub displaced_count: u64,
     pub missed_count: u64,
     /// The cleared share of the loops that were not displaced.
@@ -64,8 +76,8 @@ pub struct Observer {
     pub is_measuring: bool,
     change_count: u64,
     post_times_ms: FxHashMap<OfferId, UnixMillis>,
-    /// The loop and the quantity of each planted offer.
-    planted_offers: FxHashMap<OfferId, (u64, u64)>,
+    /// The loop, the member and the quantity of each planted offer.
+    planted_offers: FxHashMap<OfferId, (u64, MemberId, u64)>,
     planted_loops: FxHashMap<u64, PlantedLoop>,
     delays: Latencies,
 }
@@ -94,9 +106,17 @@ impl Observer {
         self.post_times_ms.insert(offer.offer_id, time_ms);
         if let Some(leg_number) = offer.member_id.0.checked_sub(FIRST_PLANTED_MEMBER) {
             let loop_index = leg_number / MAX_LEG_COUNT as u64;
-            self.planted_offers.insert(offer.offer_id, (loop_index, offer.quantity));
+            self.planted_offers.insert(offer.offer_id, (loop_index, offer.member_id, offer.quantity));
             let planted = self.planted_loops.entry(loop_index).or_default();
-            (planted.posted_count, planted.last_post_ms) = (planted.posted_count + 1, time_ms);
+            let leg = LegLimits {
+                remaining_quantity: offer.quantity,
+                lot_size: 0,
+                minimum_fill: 0,
+                want: offer.wants[0],
+            };
+            planted.legs.insert(offer.member_id, leg);
+            planted.last_post_ms = time_ms;
+            planted.check_existence(loop_index, time_ms);
         }
     }
 
@@ -109,12 +129,19 @@ impl Observer {
             |fill: &OfferChange| self.planted_offers.get(&fill.offer_id()).map(|offer| offer.0);
         for fill in fills {
             let &OfferChange::Progress { offer_id, filled_quantity, .. } = fill else { continue };
-            let Some(&(loop_index, quantity)) = self.planted_offers.get(&offer_id) else { continue };
+            let Some(&(loop_index, member_id, quantity)) = self.planted_offers.get(&offer_id) else {
+                continue;
+            };
             let leg_count = fills.iter().filter(|fill| get_loop_index(fill) == Some(loop_index)).count();
-            let is_cleared = leg_count == count_planted_legs(loop_index);
-            if is_cleared || ((quantity - filled_quantity) as f64) < MIN_REMAINING_SHARE * quantity as f64 {
-                self.planted_loops.entry(loop_index).or_default().end.get_or_insert((time_ms, is_cleared));
+            let planted = self.planted_loops.entry(loop_index).or_default();
+            if leg_count == count_planted_legs(loop_index) {
+                planted.end.get_or_insert((time_ms, true));
             }
+            planted
+                .legs
+                .entry(member_id)
+                .and_modify(|leg| leg.remaining_quantity = quantity - filled_quantity);
+            planted.check_existence(loop_index, time_ms);
         }
     }
 
@@ -122,7 +149,7 @@ impl Observer {
         let (mut recall, mut delays) = (Recall::default(), Latencies::default());
         for (&loop_index, planted) in &self.planted_loops {
             if has_new_goods(loop_index) != selects_new_goods
-                || planted.posted_count < count_planted_legs(loop_index)
+                || planted.legs.len() < count_planted_legs(loop_index)
             {
                 continue;
             }
@@ -154,7 +181,7 @@ impl Observer {
 
 #[cfg(test)]
 mod tests {
-    use folkring_book::{MemberId, OfferStatus, Revision};
+    use folkring_book::{Good, OfferStatus, Revision, Want};
 
     use super::*;
 
@@ -165,7 +192,9 @@ mod tests {
         let first_ids = [0, 12, 24, 36].map(|loop_index| loop_index * MAX_LEG_COUNT as u64);
         for offer_id in first_ids.iter().flat_map(|&first_id| first_id..first_id + 3) {
             let member_id = MemberId(FIRST_PLANTED_MEMBER + offer_id);
-            let offer = Offer { offer_id: OfferId(offer_id), member_id, quantity: 100, ..Offer::default() };
+            let wants = [Want { good: Good(0), limit_give: 1, limit_receive: 1 }].into();
+            let offer =
+                Offer { offer_id: OfferId(offer_id), member_id, quantity: 100, wants, ..Offer::default() };
             observer.record_changes(&[OfferChange::Whole(offer)], 1000);
         }
         let mut record_loop = |offer_ids: [u64; 3], filled_quantity, time_ms| {
