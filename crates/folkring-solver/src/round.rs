@@ -17,7 +17,7 @@ use crate::reservations::Reservations;
 use crate::search::{Search, SearchLimits, SearchResult};
 use crate::seeds::{SeedSource, Seeds};
 
-const RECENT_LIMITS: SearchLimits = SearchLimits { beam_width: 32, max_step_count: 1 << 10, is_sweep: false };
+const RECENT_LIMITS: SearchLimits = SearchLimits { is_sweep: false, ..SearchLimits::for_generous_seed(32) };
 /// For a second search.
 const GENEROUS_LIMITS: SearchLimits = SearchLimits::for_generous_seed(128);
 /// Most seeds of a sweep have a negative margin, and cost less than a contended lock.

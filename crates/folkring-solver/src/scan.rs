@@ -59,7 +59,11 @@ impl Scan {
             self.seeds.pop()
         })?;
         let level = (self.random.random::<u32>().trailing_zeros() as usize / 2).min(BEAM_WIDTHS.len() - 1);
-        Some((seed_index, SearchLimits::for_generous_seed(BEAM_WIDTHS[level])))
+        let mut limits = SearchLimits::for_generous_seed(BEAM_WIDTHS[level]);
+        // Paths through popular goods have the best margins. A path among rare goods survives only if many goods are extended.
+        limits.max_state_count =
+            (limits.beam_width >> self.random.random_range(0..4)).max(limits.max_state_count);
+        Some((seed_index, limits))
     }
 
     /// Consecutive passes take consecutive edges of a good, and start again after the last.

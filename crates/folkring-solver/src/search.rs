@@ -32,6 +32,8 @@ const STATES_PER_TASK: usize = 64;
 pub(crate) struct SearchLimits {
     /// The number of edges followed per path length, best margins first, or [`UNLIMITED_BEAM_WIDTH`].
     pub beam_width: usize,
+    /// The beam is divided among at most this many of the best goods, and further goods get what those leave.
+    pub max_state_count: usize,
     pub max_step_count: usize,
     /// In a sweep every offer becomes a seed, so only rotations that start at the seed matter. Otherwise they
     /// may also start one leg before or after it.
@@ -41,7 +43,12 @@ pub(crate) struct SearchLimits {
 impl SearchLimits {
     /// Finds only the loops that start with a non-negative margin of the seed.
     pub const fn for_generous_seed(beam_width: usize) -> Self {
-        Self { beam_width, max_step_count: 32 * beam_width, is_sweep: true }
+        Self {
+            beam_width,
+            max_state_count: beam_width.isqrt(),
+            max_step_count: 32 * beam_width,
+            is_sweep: true,
+        }
     }
 }
 
@@ -257,7 +264,7 @@ impl<'a> Search<'a> {
     /// Appends up to `beam_width` transitions, divided among the best states of `layer`.
     fn follow_best_edges(&mut self, layer: Range<usize>, seed_member: MemberId, min_margin: i64) {
         let (beam_width, first_transition) = (self.limits.beam_width, self.transitions.len());
-        let state_count = layer.len().min(beam_width.isqrt()).max(1);
+        let state_count = layer.len().min(self.limits.max_state_count).max(1);
         for source_state in layer {
             let unused_width = beam_width - (self.transitions.len() - first_transition);
             let end = self.transitions.len() + unused_width.min(beam_width / state_count);

@@ -12,7 +12,12 @@ use crate::search::{SearchLimits, SearchResult, UNLIMITED_BEAM_WIDTH};
 const SWEEP_LIMITS: [SearchLimits; 3] = [
     SearchLimits::for_generous_seed(32),
     SearchLimits::for_generous_seed(1024),
-    SearchLimits { beam_width: UNLIMITED_BEAM_WIDTH, max_step_count: 1 << 21, is_sweep: true },
+    SearchLimits {
+        beam_width: UNLIMITED_BEAM_WIDTH,
+        max_state_count: usize::MAX,
+        max_step_count: 1 << 21,
+        is_sweep: true,
+    },
 ];
 
 /// The seed level of an offer that changed after the required revision. No pass searches from it.
