@@ -5,7 +5,6 @@
 //! reservations, which keeps the loops of a round disjoint.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
 
 use folkring_book::Leg;
 use folkring_client::replica::{BookReplica, OfferIndex};
@@ -59,39 +58,44 @@ impl<'a, F: Fn(usize) -> bool + Sync> Round<'a, F> {
         while !self.is_stopped()
             && let Some(source) = seeds.select_source(has_sweep_seeds)
         {
-            let started_at = Instant::now();
+            let step_count = &mut 1;
             match source {
                 SeedSource::Generous | SeedSource::Strict => {
                     let seed_index = seeds.pop_recent(source);
                     MutexGuard::unlocked(&mut seeds, || {
-                        loops.extend(self.search_recent_seed(seed_index, source))
+                        loops.extend(self.search_recent_seed(seed_index, source, step_count))
                     });
                 }
                 SeedSource::Scan => {
-                    if let Some((seed_index, limits)) = seeds.scan.take_seed(self.graph) {
+                    if let Some((seed_index, limits)) = seeds.scan.take_seed(self.graph, step_count) {
                         MutexGuard::unlocked(&mut seeds, || {
-                            loops.extend(self.reserve_loop(seed_index, limits))
+                            loops.extend(self.reserve_loop(seed_index, limits, step_count))
                         });
                     }
                 }
                 SeedSource::Sweep => {
                     has_sweep_seeds =
-                        MutexGuard::unlocked(&mut seeds, || self.search_sweep_seeds(&mut loops));
+                        MutexGuard::unlocked(&mut seeds, || self.search_sweep_seeds(&mut loops, step_count));
                 }
             }
-            seeds.record_time(source, started_at.elapsed());
+            seeds.record_steps(source, *step_count);
         }
         loops
     }
 
-    fn search_recent_seed(&self, seed_index: OfferIndex, source: SeedSource) -> Option<Vec<Leg>> {
+    fn search_recent_seed(
+        &self,
+        seed_index: OfferIndex,
+        source: SeedSource,
+        step_count: &mut usize,
+    ) -> Option<Vec<Leg>> {
         let is_generous = matches!(source, SeedSource::Generous);
-        (self.reserve_loop(seed_index, RECENT_LIMITS))
-            .or_else(|| is_generous.then(|| self.reserve_loop(seed_index, GENEROUS_LIMITS))?)
+        (self.reserve_loop(seed_index, RECENT_LIMITS, step_count))
+            .or_else(|| is_generous.then(|| self.reserve_loop(seed_index, GENEROUS_LIMITS, step_count))?)
     }
 
     /// Returns whether the pass had any seed left.
-    fn search_sweep_seeds(&self, loops: &mut Vec<Vec<Leg>>) -> bool {
+    fn search_sweep_seeds(&self, loops: &mut Vec<Vec<Leg>>, step_count: &mut usize) -> bool {
         let (seed_indexes, limits, is_exhaustive) = {
             let sweep = &mut self.seeds.lock().sweep;
             (sweep.take_seeds(SWEEP_SEEDS_PER_LOCK), sweep.limits(), sweep.is_exhaustive())
@@ -100,12 +104,13 @@ impl<'a, F: Fn(usize) -> bool + Sync> Round<'a, F> {
         let excluded = if is_exhaustive { &Reservations::default() } else { self.reservations };
         let mut results = Vec::with_capacity(seed_indexes.len());
         for &seed_index in seed_indexes.iter().take_while(|_| !self.is_stopped()) {
-            let result = Search::new(self.book, self.graph, excluded, limits).find_loop(seed_index);
+            let result =
+                Search::new(self.book, self.graph, excluded, limits).find_loop(seed_index, step_count);
             match &result {
                 SearchResult::Found(legs) if self.reserve_offers(legs) => loops.push(legs.clone()),
                 // The seed can have another loop without a reserved offer. The other passes repeat for such a seed.
                 SearchResult::Found(_) if is_exhaustive => {
-                    loops.extend(self.reserve_loop(seed_index, limits))
+                    loops.extend(self.reserve_loop(seed_index, limits, step_count))
                 }
                 _ => {}
             }
@@ -120,9 +125,16 @@ impl<'a, F: Fn(usize) -> bool + Sync> Round<'a, F> {
     }
 
     /// Searches again if another thread has reserved one of the offers meanwhile.
-    fn reserve_loop(&self, seed_index: OfferIndex, limits: SearchLimits) -> Option<Vec<Leg>> {
+    fn reserve_loop(
+        &self,
+        seed_index: OfferIndex,
+        limits: SearchLimits,
+        step_count: &mut usize,
+    ) -> Option<Vec<Leg>> {
         loop {
-            match Search::new(self.book, self.graph, self.reservations, limits).find_loop(seed_index) {
+            match Search::new(self.book, self.graph, self.reservations, limits)
+                .find_loop(seed_index, step_count)
+            {
                 SearchResult::Found(legs) if self.reserve_offers(&legs) => return Some(legs),
                 SearchResult::Found(_) => {}
                 SearchResult::NotFound | SearchResult::StepLimitReached => return None,

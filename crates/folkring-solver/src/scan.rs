@@ -50,10 +50,11 @@ impl Scan {
         self.pass_index < self.end_pass_index
     }
 
-    /// Returns `None` if the next few goods have no seed.
-    pub fn take_seed(&mut self, graph: &Graph) -> Option<(OfferIndex, SearchLimits)> {
+    /// Returns `None` if the next few goods have no seed. Each good adds one to `step_count`.
+    pub fn take_seed(&mut self, graph: &Graph, step_count: &mut usize) -> Option<(OfferIndex, SearchLimits)> {
         let seed_index = (0..MAX_VERTICES_PER_CALL).find_map(|_| {
             if self.seeds.is_empty() {
+                *step_count += 1;
                 self.visit_next_vertex(graph);
             }
             self.seeds.pop()

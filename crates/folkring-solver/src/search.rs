@@ -154,8 +154,11 @@ impl<'a> Search<'a> {
         }
     }
 
-    pub fn find_loop(mut self, seed_index: OfferIndex) -> SearchResult {
-        match self.search_from_seed(seed_index) {
+    /// Adds its steps, and one for the seed, to `step_count`.
+    pub fn find_loop(mut self, seed_index: OfferIndex, step_count: &mut usize) -> SearchResult {
+        let legs = self.search_from_seed(seed_index);
+        *step_count += self.step_count + 1;
+        match legs {
             Some(legs) => SearchResult::Found(legs),
             None if self.step_count > self.limits.max_step_count => SearchResult::StepLimitReached,
             None => SearchResult::NotFound,
