@@ -20,6 +20,8 @@ differs from it, and what we measured. [Architecture](../docs/architecture.md#st
 
 A part states its stripes in `Control::Part`, so the stored `CommittedBatch` is unchanged. In return, the leader puts no control on an entry with bodies.
 
+A cache's slices are projected, which by [the earlier measurement](leader-roofline.md) leaves little more than half of their bytes. We have not measured that on a cache.
+
 A proxy's `base_index` comes from its last verdict. If that is older than a health interval, the batch goes inline. So an idle cluster has the inline latency, and no body is refused for its age.
 
 ## Slow and lost machines
@@ -40,6 +42,9 @@ and 22 to 24 ms from the second second on. Cells have the p99 in ms of the write
 
 A steady delay is the weakest case. The verdicts keep arriving, so nothing is late, and only the periodic probes move the proxy, after about half a second.
 A whole stripe costs one `stream_timeout`, because a consumer asks another stripe to build an entry only when the entry's own is silent. Under overload every stripe is late, and those reads would multiply it.
+
+On real processes, `wide-faults.toml` at scale 0.3 on six local machines with two stripes and two partitions paused, cut off and powered off the leader, a log server and a cache in turn. The host's load average was 55 on 32 cores,
+so the run missed its latency limits. It had no violation and no refusal, and a clear efficiency of 0.9999. The leader's pause left a gap of 87 ms, and the log server's one of 30 ms. The servers refilled 2,852 bodies and deleted 17,226.
 
 ## Cost
 
@@ -99,6 +104,5 @@ We found the first three by running the inline scenarios with `FOLKRING_WIDTH=2,
 - With stripes forced, two overload scenarios of the inline path still refuse writes while the credits adapt to a path of 150 to 350 ms: a lost zone among machines that all stall, and aggressive
   retries after a step to a round trip of 100 ms.
 - A log server builds whole entries for a catch-up read, although a replica needs one slice, and that work is not paced as background work. We have not measured a catch-up above scale 1.
-- Slices for caches are not projected.
 - Each stripe's servers merge the reports of some machine logs, so the leader hears up to three collectors per stripe.
 - A proxy's stripe follows from its rank, not from its load. Three proxies on two stripes load one of them twice as much.

@@ -71,7 +71,7 @@ impl DerivationCache {
 struct Subscription {
     subscription_id: u64,
     slots: Option<SlotSet>,
-    /// For a relay that needs less than the publisher has.
+    /// For a relay or a cache that needs less than the publisher has.
     projection: Option<Projection>,
     /// Only a log server can use an entry that holds an [`Order`].
     is_log_server: bool,
@@ -222,7 +222,7 @@ impl Publisher {
                 let [role, own_role] = [from, context.node_id]
                     .map(|node_id| context.map().nodes.get(&node_id).map(|spec| spec.role));
                 let own_projection = own_role.map_or(Projection::Whole, Projection::from_role);
-                let projection = role.filter(|role| role.forwards_log()).map(Projection::from_role);
+                let projection = role.filter(|role| role.receives_projection()).map(Projection::from_role);
                 let lag_bytes = self.buffer.end_byte_offset
                     - self.buffer.get_byte_offset(after_index.unwrap_or(u64::MAX));
                 let is_recent = lag_bytes <= context.settings.stream_window_bytes as u64;
@@ -411,16 +411,16 @@ impl Subscription {
                 break;
             }
             *sent_index += 1;
-            let batch = match (&self.slots, self.projection) {
-                (Some(slots), _) => cache.build_slice(&next.batch, slots),
-                // A part can be a small share of a large entry.
-                (None, Some(projection))
-                    if next.batch.transactions.len() >= context.settings.min_projected_bytes
-                        || matches!(next.batch.control, Some(Control::Part(_))) =>
-                {
-                    cache.get_projection(&next.batch, projection)
+            // A part can be a small share of a large entry.
+            let is_large = next.batch.transactions.len() >= context.settings.min_projected_bytes
+                || matches!(next.batch.control, Some(Control::Part(_)));
+            let batch = match (&self.slots, self.projection.filter(|_| is_large)) {
+                (Some(slots), Some(projection)) => {
+                    projection.project_batch(&cache.build_slice(&next.batch, slots))
                 }
-                _ => next.batch.clone(),
+                (Some(slots), None) => cache.build_slice(&next.batch, slots),
+                (None, Some(projection)) => cache.get_projection(&next.batch, projection),
+                (None, None) => next.batch.clone(),
             };
             // Even a small slice costs the decoding of its whole batch.
             let decoded_bytes =

@@ -1,6 +1,5 @@
 //! Carries each message through the [`super::Network`] to its recipient, and lets the checks observe it.
 
-use folkring_wire::batch::Projection;
 use folkring_wire::codec::{decode_value, encode_value};
 use folkring_wire::{MachineId, Message, NodeId, Role};
 use rand::RngExt;
@@ -40,11 +39,8 @@ impl Cluster {
 
     pub(super) fn send_message(&mut self, mut envelope: Envelope) {
         // A projection lacks the slots and receipts that the checks need.
-        let relays_projection = |node_id| {
-            self.hosts.get(&node_id).is_some_and(|host| {
-                host.role.forwards_log() && Projection::from_role(host.role) != Projection::Whole
-            })
-        };
+        let relays_projection =
+            |node_id| self.hosts.get(&node_id).is_some_and(|host| host.role.receives_projection());
         if relays_projection(envelope.from) || relays_projection(envelope.to) {
             self.log.observe_projection(&envelope.message);
         } else {

@@ -12,6 +12,7 @@ use folkring_sim::{
 };
 use folkring_wire::map::StripeId;
 use folkring_wire::order::BodyName;
+use folkring_wire::stream::PublisherMessage;
 use folkring_wire::stripe::StripeMessage;
 use folkring_wire::{Message, NodeId, Role};
 
@@ -388,4 +389,30 @@ fn bodies_count_toward_the_log_that_is_retained_for_a_dead_replica() {
         assert!(fixture.cluster.get_process_counter(leader, "sequencer_log_bytes") < 100_000);
         assert_eq!(count_copies(fixture, name), 0);
     });
+}
+
+#[test]
+fn caches_receive_their_slices_without_the_fields_that_only_shards_read() {
+    run_configured_scenario(
+        |config| config.set_wide_layout(1, 1),
+        |fixture| {
+            find_route(fixture);
+            let (map, hashes) = (fixture.cluster.map.clone(), Rc::new(RefCell::new(Vec::new())));
+            let recorded = hashes.clone();
+            fixture.cluster.network.set_filter(move |envelope| {
+                if let Message::FromPublisher(PublisherMessage::Batches { batches, .. }) = &envelope.message
+                    && matches!(map.nodes[&envelope.to].role, Role::Cache(_))
+                {
+                    let transactions = batches.iter().flat_map(|batch| batch.decode_transactions());
+                    let newer = transactions.filter(|transaction| transaction.revision.0 > 5);
+                    recorded.borrow_mut().extend(newer.map(|logged| logged.request.unwrap().body_hash));
+                }
+                MessageFate::Deliver
+            });
+            post_offer(fixture);
+            fixture.run_for(100 * MILLISECOND);
+            assert_eq!(hashes.take(), [None, None], "each of the two copies receives the post");
+            fixture.cluster.clear_faults();
+        },
+    );
 }

@@ -27,6 +27,13 @@ pub enum Projection {
     Whole,
 }
 
+impl Role {
+    /// Whether a publisher projects the log for this role. For a single gateway or proxy, that would cost more than it saves.
+    pub fn receives_projection(self) -> bool {
+        matches!(self, Self::Relay(_) | Self::Cache(_)) && Projection::from_role(self) != Projection::Whole
+    }
+}
+
 impl Projection {
     /// The least that a node with `role` needs, for itself and for its subscribers.
     pub fn from_role(role: Role) -> Self {
