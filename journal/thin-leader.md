@@ -1,3 +1,77 @@
 # The thin leader
 
-Steps B1 to B3 of [the design](wide-path-design.md#9-steps).
+## Problem
+
+The leader received 66 to 80 bytes per candidate and sent each transaction to four followers, so one core limited the cluster to scale 6 to 10. With
+[stripes](wide-path-design.md#3-stripes) it receives only keys. The [prototype](wide-path-model.md#the-thin-certifier) showed that this works, but it lacked puts, the rules
+about times, the horizons and full disks. It would also have been a second certifier beside the inline one. These are steps B1 to B3 of the design.
+
+## Decision
+
+**One set of rules decides a decoded candidate, and two small loops feed it: one from whole candidates, and one from keys.**
+
+```text
+whole candidates --decode--+                       +--> outcomes --> proxy: verdicts
+                           +--> rules + window ----+        \------> log server: transactions
+keys --------------decode--+                       +--> inline leader: transactions, by the log server's function
+```
+
+Only a short candidate has a rule of its own, of 15 lines: any newer write rejects it. Outcomes replaced the encoded verdicts for both kinds of batch, so a hedged copy gets the
+same reply on any route.
+
+| Option for the inline leader | ns per candidate | |
+|---|---|---|
+| The previous certifier | 345 to 377 | It would be a second implementation. |
+| Extract the keys, certify them, and build the transactions from the outcomes | 421 to 431, the sum of the three measured stages | It decodes each candidate twice. |
+| **Share the rules and the building, and skip the keys** | **320 to 347** | |
+
+These are three alternating runs of `certifier_benchmark` at `7b8e951f` and `8870bdbc` on a separate 32-core EPYC machine, at scale 10 without conflicts. Callgrind counts
+3,294 instructions per candidate before and 3,167 after, at scale 20 with 24% losers. Keys take 990.
+
+## What each step gains alone
+
+| Step | Before | After |
+|---|---|---|
+| B1, the 8-way table with chains: validations of 50 ms that are repeated at scale 20 | 0.131% with 24 MiB of tables | 0.005% with 6 MiB |
+| B1, the tables at scale 20 | 84 MiB | 18 MiB, for an equally long window |
+| B2, outcomes: bytes per candidate to the proxy, with `EXACT`; with `SAME_TERMS` | 6; 9 | 2.0; 7.3 |
+| B2 costs the proxy, which decodes its own candidates again | Not measured | 73 ns per candidate, or 105 with losers |
+| B3, keys: bytes per candidate to the leader, with `EXACT`; with `SAME_TERMS` | 80.7 | 25.0; 33.8 |
+| B3: bytes per candidate to each follower | 49; 84 | 2.0; 7.3, and about 55 per body |
+| B3: ns per candidate, at scale 10 without conflicts | 320 to 347 | 119 to 126 |
+| Huge pages for the window: ns per candidate for keys at scale 20, on a busy machine | 248, 213, 227 | 172, 172, 170 |
+| The same for whole candidates | 477, 439, 458 | 428, 428, 450 |
+
+B1 and B2 landed together, so their times were not measured apart. A log server needs 118 ns per candidate for the keys, and 185 for the transactions.
+
+## Where it differs from the design
+
+| Design | Built | Reason |
+|---|---|---|
+| One `validated_at` per body | One per candidate: a bit of its tag, and an index where it changes | One old lookup would send the whole body back, and proxies would need separate bodies for shards' answers. Keys and whole batches now reach equal decisions. |
+| `valid_until` is the carrier's time plus 10 s | It is the earliest expiry of a short candidate, and usually absent | A body without expiring offers can be arbitrarily late. The leader compares it with the clocks' time, so a short leg never meets an unconfirmed jump or a disputed time. |
+| One `min_close_time` per body | One per cancel, of about one byte | After a rewind of the time, the fill horizon depends on each cancel's revision. A minimum would send back every cancel. |
+| The leader selects the carrier, and `StripeProgress` has fields of its own | The proxy selects it, and `StripeProgress` wraps the replies to proxies | The queue of verdicts is then the same for both paths. |
+| A duplicate is dropped | It gets the first copy's reply, once per route | A hedge is useless without an answer. |
+| Each order has the horizon | A new leader starts it at its first entry, and log servers ask for it | That entry follows every index that an earlier leader knew as committed, so the horizon cannot decrease. It also works while no order is written. |
+| A refusal leaves at once | It waits until the map that causes it has committed | The proxy would otherwise retry in a loop with the old map. |
+| A write of another offer ends a chain | It does not if both offers have the same set and tag | One pair in 65,536 of a set shares a way, and a cancel would lose for as long as the other offer is busy. |
+| An edit links to the previous edit | Each field links to the edit that last replaced it | 3,000 edits of one offer in a batch would walk 4.5 million links. |
+
+## Checks
+
+`tests/serial_decisions` of the certifier compares about 370,000 random candidates with a serial book that forgets nothing. It mixes whole batches and keys in one window, with
+evictions, elections, retries, full disks and late keys. The unit tests certify each batch both ways and compare the bytes.
+
+We removed 37 conditions in turn: the guards of section 4 of the design, those of the leader in section 3, and the rules that the prototype lacked. The tests failed for 33 at once.
+
+- Two were the evictions from a set and from the ring. In the random test's small windows, another eviction always came first. Each now has a test of its own.
+- The test of a stripe that is not open passed without the check. It began with a draining stripe, which the controller can remove before the body arrives. It now uses a joining one, and asserts that the stripe exists.
+- The test that an order has no control never had a body waiting when the control was proposed.
+
+Adoptions have only unit tests, and the guard against a sequence number that has wrapped has none.
+
+## Wrong guesses
+
+- **That huge pages gain nothing.** The prototype found no gain with tables of 6 MiB. With 18 MiB they save a quarter, because more than half of the time for keys is spent loading the sets.
+- **That a batch can be forgotten after the proxy's timeout.** A scenario holds a batch for ten seconds, and then expects it to commit. Dropping it is safe, but the leader now keeps the last 32 of each proxy regardless of age.
