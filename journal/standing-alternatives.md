@@ -62,6 +62,16 @@ Faults gain more. These are the slowest writes on 40 simulated machines, for one
 
 With a gateway that loses a third of its time, the p99 of successive seconds was 28, 29, 24, 23 and 24 ms.
 
+On 60 machines with two stripes and a quiet p99 of 31 ms, one log server was slow. Cells give the p99 of the first four seconds.
+
+| Fault | A stripe's carrier | Another server |
+|---|---|---|
+| Sends 60 ms late | 45, 31, 32, 32 | 32, 32, 31, 32 |
+| Loses a third of its time | 57, 47, 31, 31 | 32, 31, 32, 31 |
+| Its link is limited to 30% of its traffic | **426, 508**, 32, 32 | 33, 32, 32, 32 |
+
+The carrier behind a limited link takes a second too long. We think that it keeps answering, ever later, so that it is never late and only the periodic probes show it.
+
 ## Leaving a saturated gateway
 
 The probes see a queue much sooner than the old trials did, and the first version failed `many_clients.rs` for that reason. There, a quarter of 16 gateways are slow for 3 s, and their clients overload the others.

@@ -32,6 +32,14 @@ const FAULTS: [Fault; 6] = [
 ];
 
 fn start_cluster(seed: u64, machine_count: usize) -> BudgetRun {
+    start_configured_cluster(seed, machine_count, |_| {})
+}
+
+fn start_configured_cluster(
+    seed: u64,
+    machine_count: usize,
+    configure: fn(&mut SimulationConfig),
+) -> BudgetRun {
     let mut config = SimulationConfig {
         seed,
         maximum_network_latency: 1_500,
@@ -40,6 +48,7 @@ fn start_cluster(seed: u64, machine_count: usize) -> BudgetRun {
         ..BudgetRun::build_config(machine_count)
     };
     config.settings.batch_interval_us = 5_000;
+    configure(&mut config);
     BudgetRun::from_simulation(Simulation::new(config), 0.1)
 }
 

@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use super::{Fault, inject_fault, measure_p99, start_cluster};
+use super::{Fault, inject_fault, measure_p99, start_cluster, start_configured_cluster};
 use crate::slow_nodes::{count_lagging_gateways, get_counter};
 
 const MACHINE_COUNT: usize = 100;
@@ -90,4 +90,22 @@ fn no_feed_lags_for_60_ms_when_a_relay_stops() {
     cluster.set_paused(cluster.map.nodes[&gateway].log_sources[0].as_relay().unwrap(), true);
     run.measure_traffic(10 * MILLISECOND);
     assert_eq!(count_lagging_gateways(&mut run, 50 * MILLISECOND), 0);
+}
+
+/// One log server is its stripe's carrier, and each supplies a part of every entry to its zone.
+#[test]
+fn slow_log_server_is_bypassed() {
+    for (fault, server_index) in
+        [(Fault::SendDelayMs(60), 0), (Fault::SendDelayMs(60), 1), (Fault::StolenShare(1.0 / 3.0), 0)]
+    {
+        let mut run = start_configured_cluster(0, 60, |config| config.set_wide_layout(2, 0));
+        let quiet_p99 = measure_p99(&mut run);
+        let cluster = &mut run.simulation.cluster;
+        let server = cluster.map.wide().stripes.values().next().unwrap().servers[server_index];
+        inject_fault(cluster, cluster.hosts[&server].machine_id, fault);
+        let p99s = [(); 4].map(|()| measure_p99(&mut run));
+        let description = format!("{fault:?} on server {server_index}: p99 {quiet_p99} us, then {p99s:?}");
+        assert!(p99s[1..].iter().all(|&p99| p99 < 2 * quiet_p99), "{description}");
+        assert_eq!(count_lagging_gateways(&mut run, 20 * MILLISECOND), 0, "{description}");
+    }
 }
