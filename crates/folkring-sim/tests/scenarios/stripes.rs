@@ -397,21 +397,21 @@ fn caches_receive_their_slices_without_the_fields_that_only_shards_read() {
         |config| config.set_wide_layout(1, 1),
         |fixture| {
             find_route(fixture);
-            let (map, hashes) = (fixture.cluster.map.clone(), Rc::new(RefCell::new(Vec::new())));
-            let recorded = hashes.clone();
+            let (map, key_suffixes) = (fixture.cluster.map.clone(), Rc::new(RefCell::new(Vec::new())));
+            let recorded = key_suffixes.clone();
             fixture.cluster.network.set_filter(move |envelope| {
                 if let Message::FromPublisher(PublisherMessage::Batches { batches, .. }) = &envelope.message
                     && matches!(map.nodes[&envelope.to].role, Role::Cache(_))
                 {
                     let transactions = batches.iter().flat_map(|batch| batch.decode_transactions());
                     let newer = transactions.filter(|transaction| transaction.revision.0 > 5);
-                    recorded.borrow_mut().extend(newer.map(|logged| logged.request.unwrap().body_hash));
+                    recorded.borrow_mut().extend(newer.map(|logged| logged.request.unwrap().key_suffix));
                 }
                 MessageFate::Deliver
             });
             post_offer(fixture);
             fixture.run_for(100 * MILLISECOND);
-            assert_eq!(hashes.take(), [None, None], "each of the two copies receives the post");
+            assert_eq!(key_suffixes.take(), [None, None], "each of the two copies receives the post");
             fixture.cluster.clear_faults();
         },
     );
