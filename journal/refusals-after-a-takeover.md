@@ -39,5 +39,7 @@ It takes both: a load between half of the plan and the plan, and a latency that 
 The three last rows each add to the fourth. The load is a mean over a second, and a new leader's is still that of a follower. So it read 10% while a queue of 400 ms formed, and alone it cannot bound the floor.
 The throughput during a congestion is the capacity, and is known at once. The chosen rule replaces a threshold and the constant share by those two measured bounds.
 
-When every machine loses 40% of its time, single samples exceed 300 ms and count as a congestion. That case stays open as a `known_issue_` scenario.
+When every machine lost 40% of its time, single samples exceeded 300 ms and counted as a congestion. That seed had no refusal after the stable prefix and the standing alternatives had landed, and I did not find
+which of them helped. **The wide path still fails** at 30%, with 36,492 refusals, as a `known_issue_` scenario. Its results are 330 to 470 ms late for 0.8 s whatever the credits are, so a part of the path
+stalls. That counts as a congestion, and the chosen rule then keeps the throughput of the outage as the capacity for 2 s.
 That this floor caused the refusals on real machines fits their size and their wait in `admission`, but no real run with refusals had the log.
