@@ -1,6 +1,6 @@
 # Design of the wide path
 
-The server does not have this path yet. This page specifies it. [The model](wide-path-model.md) gives the reasons and the numbers, and
+This page specified the path before it was built. [The journal of the stripes](stripes.md) lists where the product differs from section 3. [The model](wide-path-model.md) gives the reasons and the numbers, and
 [the skeleton](wide-skeleton.md) the latency that is reachable. A name in `CamelCase` within brackets is a guard of
 [`folkring-model`](../crates/folkring-model/src/wide_path). Each needs a simulator scenario that fails without it. **Not modelled** marks a rule that only reasoning supports.
 
