@@ -78,6 +78,7 @@ fn describe_refusing_shards(context: &Context, leader: &Leader) -> Vec<String> {
         let impaired_count = replicas.filter(|&&replica| leader.health.is_impaired(context, replica)).count();
         let condition = match leader.durability.refusals().get(shard_id.index()).copied().flatten() {
             Some(Refusal::DiskFull) => "has a full disk and accepts only cancels",
+            Some(Refusal::Overloaded) => "refuses writes until a lagging shard has caught up or has hints",
             Some(_) => "is fenced: it refuses writes until two of its replicas have caught up",
             None if impaired_count > REPLICA_COUNT / 2 => "has fewer than two healthy replicas",
             None => return None,

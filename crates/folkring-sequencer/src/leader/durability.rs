@@ -5,11 +5,15 @@ use std::sync::Arc;
 
 use folkring_book::{Refusal, Revision};
 use folkring_role::Context;
+use folkring_wire::batch::LogGeneration;
 use folkring_wire::certification::Durability;
 use folkring_wire::map::{REPLICA_COUNT, ShardSpec};
 use folkring_wire::report::DurableReport;
 use folkring_wire::sequencer::entry::{AppliedState, ResumeIndexes};
 use folkring_wire::{ClusterMap, Instant, NodeId, Role, ShardId};
+
+/// The replicas hold the unstable transactions in memory, so writes are refused beyond this many for each shard.
+const MAX_UNSTABLE_COUNT_PER_SHARD: u64 = 1 << 18;
 
 /// A shard is fenced while it takes longer than `fence_timeout` to sync a committed revision.
 #[derive(Clone, Copy)]
@@ -244,6 +248,8 @@ impl DurabilityTracker {
         self.refusals[shard_id.index()] =
             if context.now > timer.awaited_since + context.settings.fence_timeout() {
                 Some(Refusal::Unavailable)
+            } else if exceeds_unstable_limit(state, self.durability.stable_revision) {
+                Some(Refusal::Overloaded)
             } else {
                 (full_count > 0 && writable_count < 2).then_some(Refusal::DiskFull)
             };
@@ -251,12 +257,15 @@ impl DurabilityTracker {
 
     /// A replica that has not reported to this leader is assumed to need what the log last recorded.
     pub fn compute_resume_indexes(&self, state: &AppliedState) -> Vec<ResumeIndexes> {
+        // A replica of an earlier generation may have to replace its unstable slices, and then needs those before them.
+        let first_index = LogGeneration::from_index(state.index()).first_index();
+        let get_resume_index = |replica| {
+            let index = self.reports.get(&replica)?.resume_index;
+            Some(if index < first_index { 0 } else { index })
+        };
         let compute_for_shard = |shard_id| {
             let previous = state.get_resume_indexes(shard_id);
-            let mut indexes = state
-                .map
-                .get_replicas(shard_id)
-                .map(|replica| Some(self.reports.get(&replica)?.resume_index));
+            let mut indexes = state.map.get_replicas(shard_id).map(get_resume_index);
             indexes.sort_unstable();
             let majority = indexes[1].unwrap_or(previous.majority.min(indexes[2].unwrap_or(u64::MAX)));
             ResumeIndexes {
@@ -265,5 +274,35 @@ impl DurabilityTracker {
             }
         };
         state.map.list_shards().map(compute_for_shard).collect()
+    }
+}
+
+/// Only a lagging shard for which no witness stores hints gets there. A difference of half a generation's gap or more means
+/// that this leader has yet to learn the stable revision.
+fn exceeds_unstable_limit(state: &AppliedState, stable_revision: Revision) -> bool {
+    let max_count = MAX_UNSTABLE_COUNT_PER_SHARD * state.map.shards.len() as u64;
+    let unstable_count = state.position.revision.0.saturating_sub(stable_revision.0);
+    stable_revision > Revision(0) && (max_count..1 << 31).contains(&unstable_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_refuse_writes_while_too_many_are_unstable() {
+        let context = &mut folkring_test_support::build_context(Role::Sequencer, Default::default());
+        let (mut tracker, mut state) = (DurabilityTracker::default(), AppliedState::default());
+        (state.map, state.position.revision) = (context.map().clone(), Revision(1));
+        tracker.update_map(context, &state);
+        let max_count = MAX_UNSTABLE_COUNT_PER_SHARD * state.map.shards.len() as u64;
+        for (unstable_count, expected) in
+            [(max_count - 1, None), (max_count, Some(Refusal::Overloaded)), (1 << 32, None)]
+        {
+            state.position.revision = Revision(1 + unstable_count);
+            tracker.advance_stable_revision(&state, Revision(1));
+            tracker.update_fences(context, &state);
+            assert_eq!(tracker.refusals()[0], expected);
+        }
     }
 }

@@ -9,10 +9,10 @@ use folkring_book::{
     WriteResult,
 };
 use folkring_gateway::ReadResponse;
-use folkring_sim::{MILLISECOND, MessageFate, SECOND, Workload};
+use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
 use folkring_wire::{Message, NodeId};
 
-use crate::fixture::{Fixture, carries_log, expect_commit, run_scenario};
+use crate::fixture::{Fixture, carries_log, expect_commit, run_configured_scenario, run_scenario};
 use crate::stable_revision::lose_all_logs_and_recover;
 
 /// Lets the proxies validate from their caches, which hold unstable versions too.
@@ -29,7 +29,7 @@ fn list_replicas(fixture: &Fixture) -> Vec<NodeId> {
 fn attempt_write(fixture: &mut Fixture, operation: Operation) -> (WriteRequest, Option<WriteResult>) {
     let (request, gateway) = (fixture.workload.create_request(operation), fixture.gateways[0]);
     let request_index = fixture.submit_write(&request, Some(gateway));
-    fixture.run_for(300 * MILLISECOND);
+    fixture.run_for(200 * MILLISECOND);
     (request, fixture.clients.get_result(request_index).cloned())
 }
 
@@ -37,9 +37,10 @@ fn build_fill(&Offer { member_id, offer_id, .. }: &Offer) -> Operation {
     Operation::Fill { member_id, offer_id, quantity: 1 }
 }
 
-/// Commits an owner's fill that only the sequencers have, and then a loop that spends its version. The second and the third
+/// Commits an owner's fill that only the sequencers have, a post to the second shard, and a loop that spends the
+/// fill's version. The second and the third
 /// shard sync that loop.
-fn commit_loop_on_lost_version(fixture: &mut Fixture, quantity: u64) {
+pub fn commit_loop_on_lost_version(fixture: &mut Fixture, quantity: u64) {
     use_caches(fixture);
     let replicas = fixture.get_replicas();
     fixture.stall_machine_logs();
@@ -52,10 +53,13 @@ fn commit_loop_on_lost_version(fixture: &mut Fixture, quantity: u64) {
         ..Workload::create_proposal(&fixture.offers, quantity)
     };
     let revision = fixture.cluster.log.get_last_revision();
-    for operation in [build_fill(&fixture.offers[0]), Operation::Propose(proposal)] {
-        assert_eq!(attempt_write(fixture, operation).1, None);
-    }
-    assert_eq!(fixture.cluster.log.get_last_revision().0, revision.0 + 2);
+    let post = Operation::Post(Workload::create_terms(fixture.offers[1].member_id, 1));
+    let operations = [build_fill(&fixture.offers[0]), post, Operation::Propose(proposal)];
+    assert_eq!(
+        operations.map(|operation| attempt_write(fixture, operation).1.is_some()),
+        [false, true, false]
+    );
+    assert_eq!(fixture.cluster.log.get_last_revision().0, revision.0 + 3);
 }
 
 /// The loop then fills the second offer completely.
@@ -70,7 +74,7 @@ fn close_second_offer_by_loop_on_lost_version(fixture: &mut Fixture) {
     commit_loop_on_lost_version(fixture, 10);
 }
 
-fn read_filled_quantities(fixture: &mut Fixture) -> Vec<u64> {
+pub fn read_filled_quantities(fixture: &mut Fixture) -> Vec<u64> {
     let read = fixture.build_read(None);
     let Ok(ReadResponse::Offers { offers, .. }) = fixture.execute_read(read, None) else {
         panic!("the offers were not read");
@@ -120,6 +124,25 @@ fn replicas_replace_dropped_slices_although_they_miss_the_end_of_the_recovery() 
     });
 }
 
+/// The second shard's replicas report the end of their logs, which the recovery has dropped, but receive no slices.
+#[test]
+fn sequencers_retain_the_kept_slices_for_replicas_that_must_replace_later_ones() {
+    run_configured_scenario(SimulationConfig::shrink_retention, |fixture| {
+        commit_loop_on_lost_version(fixture, 10);
+        let (sequencers, replicas) = (fixture.list_sequencers(), fixture.cluster.map.shards[1].replicas);
+        fixture.cycle_cluster_power();
+        crate::surviving_disks::lose_log(fixture, &sequencers);
+        fixture.intercept_messages(MessageFate::Drop, move |envelope| {
+            matches!(envelope.message, Message::FetchedLog { .. }) && replicas.contains(&envelope.to)
+        });
+        fixture.execute_disk_acceptance().unwrap().unwrap();
+        fixture.run_for(30 * SECOND);
+        fixture.assert_branch_reached("sequencer_log_truncations");
+        fixture.cluster.clear_faults();
+        fixture.wait_until_healthy();
+    });
+}
+
 #[test]
 fn cancel_that_finds_its_offer_closed_by_a_dropped_loop_is_dropped_too() {
     run_scenario(|fixture| {
@@ -129,6 +152,7 @@ fn cancel_that_finds_its_offer_closed_by_a_dropped_loop_is_dropped_too() {
         let (cancel, result) = attempt_write(fixture, Operation::Cancel { member_id, offer_id });
         assert_eq!((result, fixture.cluster.log.get_last_revision()), (None, revision.next()));
         lose_all_logs_and_recover(fixture);
+        assert!(fixture.cluster.log.dropped_revisions().contains(&revision.next()));
         let Effect::Offer(offer) = expect_commit(fixture.execute_write(&cancel, None)).effect else {
             unreachable!()
         };
@@ -176,7 +200,9 @@ fn put_that_creates_an_offer_waits_for_all_earlier_writes() {
         let put = Put { offer_key: "key".into(), terms, reopen: Reopen::Never, ..Put::default() };
         let (put, result) = attempt_write(fixture, Operation::Put(Box::new(put)));
         assert_eq!(result, None);
+        let revision = fixture.cluster.log.get_last_revision();
         lose_all_logs_and_recover(fixture);
+        assert!(fixture.cluster.log.dropped_revisions().contains(&revision));
         let effect = expect_commit(fixture.execute_write(&put, None)).effect;
         assert!(matches!(effect, Effect::Put(PutResult::Created, _)), "{effect:?}");
     });

@@ -8,6 +8,7 @@ use folkring_wire::stream::{FetchReply, PublisherMessage};
 
 use super::{block_log, list_replicas, lose_all_logs, recover_from_shards};
 use crate::fixture::{Fixture, carries_log, expect_commit, run_configured_scenario, run_scenario};
+use crate::stable_prefix::{commit_loop_on_lost_version, read_filled_quantities};
 use crate::surviving_disks::lose_log;
 
 /// Recovers the lost logs, while the first offer's shard receives only the messages that `is_delivered` selects from the
@@ -293,5 +294,20 @@ fn shard_without_stored_slices_is_recovered_although_it_is_behind_the_retention(
         delete_recovered_slices(fixture);
         lose_all_logs(fixture);
         recover_from_shards(fixture);
+    });
+}
+
+/// The second shard has synced the loop, and learns from the map that the first recovery has dropped it.
+#[test]
+fn shard_without_stored_slices_drops_what_depends_on_a_revision_after_the_previous_cut() {
+    run_scenario(|fixture| {
+        commit_loop_on_lost_version(fixture, 10);
+        fixture.cycle_cluster_power();
+        fixture.offers.swap(0, 1);
+        recover_without_first_shard(fixture, |_| false);
+        delete_recovered_slices(fixture);
+        lose_all_logs(fixture);
+        recover_from_shards(fixture);
+        assert_eq!(read_filled_quantities(fixture), [0, 0, 0]);
     });
 }

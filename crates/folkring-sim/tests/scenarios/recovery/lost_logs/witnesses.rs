@@ -59,6 +59,20 @@ fn new_leader_does_not_read_the_hints_again_that_the_witness_holds() {
     assert!(byte_count.get() < 100_000, "the new leader sent {} bytes of hints", byte_count.get());
 }
 
+/// The first posts follow the start of the move within one collection, and the others follow the shard's last own write.
+#[test]
+fn hints_include_the_slots_that_move_to_the_lagging_shard() {
+    let fixture = &mut create_fixture_with_lagging_destination();
+    let byte_count = count_hint_bytes(fixture);
+    for _ in 0..2 {
+        commit_large_posts(fixture, 5);
+        fixture.run_for(2 * SECOND);
+        assert!(byte_count.take() > 3 * 5 * 19_000, "a witness replica lacks a post");
+        let witness = fixture.cluster.map.shards[1].replicas[0];
+        assert!(fixture.cluster.get_process_counter(witness, "shard_hint_files") > 0);
+    }
+}
+
 /// The posts commit before the next extension of the hints, so the new leader must send them.
 #[test]
 fn hints_that_take_a_second_to_arrive_do_not_saturate_the_link() {
