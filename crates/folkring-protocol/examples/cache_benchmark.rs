@@ -1,17 +1,20 @@
-//! Measures what following the log costs a proxy's cache, and its memory, while the book keeps its size.
+//! Measures what following the log and answering lookups cost a cache, and its memory, while the book keeps its size.
 //!
 //! `cargo run --release -p folkring-protocol --example cache_benchmark -- [SCALE [WANT_COUNT]]`
 
 use std::time::Duration;
 
-use folkring_book::{Good, MemberId, OfferId, OfferIdentity, OfferStatus, Revision, Slot, Want};
-use folkring_cache::Cache;
+use folkring_book::{
+    Good, MemberId, OfferId, OfferIdentity, OfferStatus, RequestKey, Revision, SLOT_COUNT, Slot, Want,
+};
+use folkring_cache::{Cache, CheckWriter, LookupCounts};
 use folkring_role::Context;
 use folkring_topology::plan_cluster;
 use folkring_wire::batch::{
     Change, CommittedBatch, Detail, LoggedRequest, LoggedTerms, Position, TransactionWriter,
 };
 use folkring_wire::codec::append_value;
+use folkring_wire::validation::{CachePage, Check};
 use folkring_wire::{NodeId, Settings};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -26,6 +29,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const TICK_MS: u64 = 16;
 /// At scale 1.
 const TRANSACTIONS_PER_TICK: u64 = 34 * TICK_MS;
+const LOOPS_PER_PART: u64 = 150;
 const OFFER_COUNT: usize = 6_000_000;
 /// The first third is not measured, because no closed offer is dropped in it.
 const TICK_COUNT: u64 = 45_000 / TICK_MS;
@@ -59,6 +63,25 @@ impl Generator {
         }
         let quantity = filled_quantity + if status == OfferStatus::Filled { 0 } else { 1_200 };
         Some(Change { offer_id, previous_version, quantity, filled_quantity, fill_quantity, status })
+    }
+
+    /// The checks of `loop_count` proposals with five legs.
+    fn build_checks(&mut self, loop_count: u64, time_s: u64) -> Vec<u8> {
+        let mut writer = CheckWriter::default();
+        for _ in 0..loop_count {
+            let (low, time_s) = (self.random.random(), Some(time_s));
+            writer.append_check(
+                &Check::Id(RequestKey { high: 0, low, slot: Slot::from_hash(low >> 32), time_s }),
+                0,
+            );
+            for _ in 0..5 {
+                let percent = if self.random.random_bool(0.6) { 3 } else { 100 };
+                let offer_id =
+                    self.open_offers[self.random.random_range(0..self.open_offers.len() * percent / 100)].0;
+                writer.append_check(&Check::Leg { offer_id, want_index: self.want_count as u32 - 1 }, 0);
+            }
+        }
+        writer.into_bytes()
     }
 
     fn build_batch(&mut self, transaction_count: u64, has_only_posts: bool) -> CommittedBatch {
@@ -131,6 +154,14 @@ fn read_thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("the time is positive")
 }
 
+/// A profiler can tell this from the loading of the book.
+#[inline(never)]
+fn measure_batch(cache: &mut Cache, batch: &CommittedBatch) -> Duration {
+    let start = read_thread_time();
+    cache.apply_batch(batch);
+    read_thread_time() - start
+}
+
 fn main() {
     let scale = std::env::args().nth(1).map_or(10, |text| text.parse().expect("SCALE is an integer"));
     let map = plan_cluster(vec![Default::default(); 3], &Default::default()).expect("the size is valid");
@@ -149,16 +180,28 @@ fn main() {
     while generator.open_offers.len() < OFFER_COUNT * scale as usize {
         cache.apply_batch(&generator.build_batch(TRANSACTIONS_PER_TICK * scale, true));
     }
-    let mut durations = Vec::new();
-    for tick in 0..TICK_COUNT {
-        if tick == TICK_COUNT / 3 {
-            (durations, generator.change_count) = (Vec::new(), 0);
-        }
-        let (batch, start) =
-            (generator.build_batch(TRANSACTIONS_PER_TICK * scale, false), read_thread_time());
-        cache.apply_batch(&batch);
-        durations.push(read_thread_time() - start);
+    // The ids of all slots become known.
+    let page = CachePage { served_slots: (0..SLOT_COUNT as u16).map(Slot).collect(), ..Default::default() };
+    let cursor = cache.begin_page().expect("the cache has no page");
+    cache.install_page(cursor, &page, cache.position(), 0);
+    for _ in 0..TICK_COUNT / 3 {
+        cache.apply_batch(&generator.build_batch(TRANSACTIONS_PER_TICK * scale, false));
     }
+    generator.change_count = 0;
+    let (mut durations, mut lookup_time, mut counts) = (Vec::new(), Duration::ZERO, LookupCounts::default());
+    for _ in TICK_COUNT / 3..TICK_COUNT {
+        durations
+            .push(measure_batch(&mut cache, &generator.build_batch(TRANSACTIONS_PER_TICK * scale, false)));
+        let (checks, start) =
+            (generator.build_checks(LOOPS_PER_PART, cache.log_time() / 1_000), read_thread_time());
+        cache.answer_checks(&checks, &mut counts);
+        lookup_time += read_thread_time() - start;
+    }
+    println!(
+        "{:?} and {} bytes per check",
+        lookup_time / counts.check_count as u32,
+        counts.byte_count / counts.check_count
+    );
     durations.sort_unstable();
     let total: Duration = durations.iter().sum();
     println!(
