@@ -28,7 +28,8 @@ use folkring_wire::{ClusterMap, Settings};
 pub use self::follower::{LogFollower, rank_replicas_by_zone};
 use self::ids::{IdFilter, TimedId};
 pub use self::lookups::{CheckWriter, LookupCounts, take_answer};
-use self::offers::{LAST_LOOKUP_OFFSET, LAST_PROGRESS_OFFSET, OfferTable};
+use self::offers::record::take_state;
+use self::offers::{Hint, LAST_LOOKUP_OFFSET, LAST_PROGRESS_OFFSET, OfferTable};
 pub use self::server::CacheServer;
 use self::warming::Warming;
 
@@ -199,21 +200,26 @@ impl Cache {
 
     /// `terms` has those of each post and edit in `group`.
     fn apply_group(&mut self, group: &mut Vec<LoggedChange>, terms: &mut Vec<LoggedTerms>) {
-        self.offers.prefetch_offers(group.iter().map(|(_, change, _)| change.offer_id), LAST_PROGRESS_OFFSET);
+        let hints = self
+            .offers
+            .locate_offers(group.iter().map(|(_, change, _)| change.offer_id), LAST_PROGRESS_OFFSET);
         self.warming.record_changes(group);
         let mut remaining_terms = terms.iter();
-        for (revision, change, has_terms) in &*group {
+        for ((revision, change, has_terms), hint) in group.iter().zip(hints.iter()) {
             if *has_terms {
                 let terms = remaining_terms.next().expect("a post or an edit has one change");
                 let state = terms.build_state(*revision, change);
                 match change.offer_id.post_revision() == *revision {
                     true => self.offers.insert_post(change.offer_id, &state, &[terms.identity, terms.wants]),
-                    false => {
-                        self.offers.insert_offer(change.offer_id, &state, &[terms.identity, terms.wants])
-                    }
+                    false => self.offers.insert_offer(
+                        change.offer_id,
+                        hint,
+                        &state,
+                        &[terms.identity, terms.wants],
+                    ),
                 }
             } else {
-                self.offers.apply_progress(*revision, change);
+                self.offers.apply_progress(*revision, change, hint);
             }
         }
         self.offers.maintain_table(group.len());
@@ -237,7 +243,7 @@ impl Cache {
     /// Overlaps the cache misses of upcoming checks of a few dozen offers.
     #[inline]
     pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId>) {
-        self.offers.prefetch_offers(offer_ids, LAST_LOOKUP_OFFSET);
+        self.offers.locate_offers(offer_ids, LAST_LOOKUP_OFFSET);
     }
 
     #[inline]
@@ -249,18 +255,33 @@ impl Cache {
     #[inline]
     pub fn answer_check(&self, check: Check) -> Option<Answer> {
         let offer_id = match check {
-            Check::Id(key) => return self.ids.is_absent(TimedId::from_key(key)?).then_some(Answer::IdAbsent),
+            Check::Id(key) => return self.is_id_absent(key).then_some(Answer::IdAbsent),
             Check::Leg { offer_id, .. } | Check::Offer(offer_id) => offer_id,
             _ => return None,
         };
-        let (state, terms) = self.offers.get_offer(offer_id)?;
-        let is_deletable = !state.is_open() && self.fill_retention_ms != 0;
-        let closed_at = if is_deletable { self.find_min_close_time(state.version)? } else { 0 };
+        let (mut terms, closed_at) = self.find_offer(offer_id, Hint::NONE)?;
+        let state = take_state(&mut terms, offer_id.post_revision());
         if let Check::Leg { want_index, .. } = check {
             return Some(Answer::Leg { state, terms: decode_leg_terms(terms, want_index) });
         }
         let (identity, wants) = decode_terms(terms);
         Some(Answer::Offer { state, identity, wants, closed_at })
+    }
+
+    #[inline]
+    fn is_id_absent(&self, key: RequestKey) -> bool {
+        TimedId::from_key(key).is_some_and(|id| self.ids.is_absent(id))
+    }
+
+    /// Returns bytes that start with the offer's encoded state, identity and wants, and its `closed_at`.
+    #[inline(always)]
+    fn find_offer(&self, offer_id: OfferId, hint: Hint) -> Option<(&[u8], UnixMillis)> {
+        let (bytes, is_open) = self.offers.get_offer(offer_id, hint)?;
+        if self.fill_retention_ms == 0 || is_open {
+            return Some((bytes, 0));
+        }
+        let version = take_state(&mut { bytes }, offer_id.post_revision()).version;
+        Some((bytes, self.find_min_close_time(version)?))
     }
 
     /// A lower bound of the log time of `version`, or `None` if the fill horizon may have passed that time.

@@ -3,21 +3,19 @@
 //! Without the gateways' stale filter, these are most of a proxy's bytes. So a check has only what a cache reads, and an
 //! answer omits what its check implies. See `journal/cache-partitions.md`.
 //!
-//! A check starts with 16 bits that hold its slot, its kind and `HAS_ARGUMENT`. An id then has its fingerprint and its time,
-//! and an offer its post's revision and the argument. Times and revisions are differences from the previous ones.
+//! A check starts with 16 bits that hold its slot, its kind and `HAS_ARGUMENT`. Then comes an id's time or an offer's post
+//! revision, and the argument. Times and revisions are differences from the previous ones.
+//! An answer copies the bytes of the cache's row, because decoding and encoding its varints took half of a lookup.
 
-use folkring_book::store::take_want;
-use folkring_book::varint::{append_varint_if, take_varint_if};
-use folkring_book::{
-    Good, LegTerms, MemberId, OfferId, OfferState, OfferStatus, RequestKey, Revision, Slot,
-    append_constraints,
-};
-use folkring_wire::codec::{
-    append_delta, append_value, append_varints, take_array, take_constraints, take_delta, take_value,
-};
+use folkring_book::store::{skip_varints, take_want};
+use folkring_book::varint::{append_varints, take_varint, take_varint_if};
+use folkring_book::{Good, LegTerms, MemberId, OfferId, RequestKey, Revision, Slot, UnixMillis};
+use folkring_wire::codec::{take_array, take_value};
 use folkring_wire::reply_size::DEFAULT_WANT_LIMIT;
 use folkring_wire::validation::{Answer, Check};
 
+use crate::offers::LAST_LOOKUP_OFFSET;
+use crate::offers::record::{skip_state, skip_varints_if, take_state};
 use crate::{Cache, PREFETCH_GROUP_SIZE};
 
 const KIND_MASK: u16 = 3 << 12;
@@ -26,18 +24,20 @@ const LEG_CHECK: u16 = 1 << 12;
 const OFFER_CHECK: u16 = 2 << 12;
 /// No cache can answer it.
 const OTHER_CHECK: u16 = 3 << 12;
-/// A leg's want index is not 0, or an offer's want limit is not the default.
+/// An id's fingerprint, a leg's want index, or an offer's want limit beyond the default. It is absent if it is 0.
 const HAS_ARGUMENT: u16 = 1 << 14;
+/// The difference has eight bytes instead of four.
+const HAS_LONG_DIFFERENCE: u16 = 1 << 15;
 
-// The first byte of an answer. With `HAS_STATE`, it also has the status and the further flags.
+// The first byte of an answer.
 const UNKNOWN: u8 = 0;
 const ID_ABSENT: u8 = 1;
 const TOO_MANY_WANTS: u8 = 2;
-const HAS_STATE: u8 = 0x80;
-const STATUS_MASK: u8 = 3;
-const IS_CHANGED: u8 = 4;
-const HAS_CONSTRAINTS: u8 = 8;
-const HAS_WANT: u8 = 16;
+/// The state, the member, the good, and the want or else all terms and `closed_at`.
+const FOUND: u8 = 3;
+const LEG_WITHOUT_WANT: u8 = 4;
+/// After the last answer, so that each field loads as one word.
+const PADDING: [u8; 8] = [0; 8];
 
 /// The bases of the differences.
 #[derive(Default)]
@@ -56,22 +56,33 @@ impl CheckWriter {
     #[inline]
     pub fn append_check(&mut self, check: &Check, want_limit: usize) {
         let (bytes, slot) = (&mut self.bytes, check.slot().0);
-        let (kind, offer_id, argument) = match *check {
-            Check::Leg { offer_id, want_index } => (LEG_CHECK, offer_id, u64::from(want_index)),
+        let (kind, value, previous, argument) = match *check {
+            Check::Leg { offer_id, want_index } => {
+                (LEG_CHECK, offer_id.post_revision().0, &mut self.previous.post_revision, want_index)
+            }
             Check::Offer(offer_id) => {
-                (OFFER_CHECK, offer_id, want_limit.saturating_sub(DEFAULT_WANT_LIMIT) as u64)
+                let excess = want_limit.saturating_sub(DEFAULT_WANT_LIMIT) as u32;
+                (OFFER_CHECK, offer_id.post_revision().0, &mut self.previous.post_revision, excess)
             }
             Check::Id(RequestKey { low, time_s: Some(time_s), .. }) => {
-                bytes.extend_from_slice(&(ID_CHECK | slot).to_le_bytes());
-                bytes.extend_from_slice(&(low as u32).to_le_bytes());
-                return append_delta(bytes, time_s, std::mem::replace(&mut self.previous.time_s, time_s));
+                (ID_CHECK, time_s, &mut self.previous.time_s, low as u32)
             }
             _ => return bytes.extend_from_slice(&(OTHER_CHECK | slot).to_le_bytes()),
         };
-        bytes.extend_from_slice(&(kind | slot | (u16::from(argument > 0) * HAS_ARGUMENT)).to_le_bytes());
-        let revision = offer_id.post_revision().0;
-        append_delta(bytes, revision, std::mem::replace(&mut self.previous.post_revision, revision));
-        append_varint_if(bytes, argument > 0, argument);
+        let difference = value.wrapping_sub(std::mem::replace(previous, value)) as i64;
+        let word = kind | slot | (u16::from(argument > 0) * HAS_ARGUMENT);
+        if let Ok(difference) = i32::try_from(difference) {
+            bytes.extend_from_slice(&word.to_le_bytes());
+            bytes.extend_from_slice(&difference.to_le_bytes());
+        } else {
+            bytes.extend_from_slice(&(word | HAS_LONG_DIFFERENCE).to_le_bytes());
+            bytes.extend_from_slice(&difference.to_le_bytes());
+        }
+        match kind {
+            _ if argument == 0 => {}
+            ID_CHECK => bytes.extend_from_slice(&argument.to_le_bytes()),
+            _ => append_varints(bytes, [argument.into()]),
+        }
     }
 
     pub fn into_bytes(self) -> Vec<u8> {
@@ -88,18 +99,21 @@ fn decode_checks(mut bytes: &[u8]) -> impl Iterator<Item = (Check, usize)> {
         let bytes = &mut bytes;
         let word = u16::from_le_bytes((!bytes.is_empty()).then(|| take_array(bytes))?);
         let (kind, slot) = (word & KIND_MASK, Slot::from_hash(word.into()));
-        if matches!(kind, ID_CHECK | OTHER_CHECK) {
-            let mut key = RequestKey { high: 0, low: 0, slot, time_s: None };
-            if kind == ID_CHECK {
-                key.low = u32::from_le_bytes(take_array(bytes)).into();
-                previous.time_s = take_delta(bytes, previous.time_s);
-                key.time_s = Some(previous.time_s);
-            }
-            return Some((Check::Id(key), DEFAULT_WANT_LIMIT));
+        if kind == OTHER_CHECK {
+            return Some((Check::Id(RequestKey { high: 0, low: 0, slot, time_s: None }), 0));
         }
-        previous.post_revision = take_delta(bytes, previous.post_revision);
+        let difference = match word & HAS_LONG_DIFFERENCE {
+            0 => i32::from_le_bytes(take_array(bytes)).into(),
+            _ => i64::from_le_bytes(take_array(bytes)),
+        };
+        if kind == ID_CHECK {
+            previous.time_s = previous.time_s.wrapping_add_signed(difference);
+            let low = if word & HAS_ARGUMENT == 0 { 0 } else { u32::from_le_bytes(take_array(bytes)).into() };
+            return Some((Check::Id(RequestKey { high: 0, low, slot, time_s: Some(previous.time_s) }), 0));
+        }
+        previous.post_revision = previous.post_revision.wrapping_add_signed(difference);
         let offer_id = OfferId::new(Revision(previous.post_revision), slot);
-        let argument = take_varint_if(bytes, word & HAS_ARGUMENT != 0);
+        let argument = if word & HAS_ARGUMENT == 0 { 0 } else { take_varint(bytes) };
         Some(match kind {
             LEG_CHECK => (Check::Leg { offer_id, want_index: argument as u32 }, DEFAULT_WANT_LIMIT),
             _ => (Check::Offer(offer_id), DEFAULT_WANT_LIMIT + argument as usize),
@@ -112,84 +126,82 @@ fn get_offer_id(check: &Check) -> Option<OfferId> {
     if let Check::Leg { offer_id, .. } | Check::Offer(offer_id) = *check { Some(offer_id) } else { None }
 }
 
+/// Appends the part of `bytes` that precedes `rest`. A copy of fixed length needs no call and no branch on the length.
 #[inline(always)]
-fn append_state(bytes: &mut Vec<u8>, flags: u8, offer_id: OfferId, state: &OfferState) {
-    let post_revision = offer_id.post_revision();
-    let is_changed = state.version != post_revision || state.filled_quantity != 0;
-    let has_constraints = state.lot_size | state.minimum_fill != 0 || state.expires_at.is_some();
-    let flags = flags | (u8::from(is_changed) * IS_CHANGED) | (u8::from(has_constraints) * HAS_CONSTRAINTS);
-    bytes.push(HAS_STATE | flags | state.status as u8);
-    let ages = [state.version.0 - state.terms_version.0, state.terms_version.0 - post_revision.0];
-    [ages[0], ages[1], state.filled_quantity]
-        .into_iter()
-        .for_each(|value| append_varint_if(bytes, is_changed, value));
-    append_varints(bytes, [state.quantity]);
-    if has_constraints {
-        append_constraints(bytes, state.lot_size, state.minimum_fill, state.expires_at);
+fn append_prefix(answers: &mut Vec<u8>, bytes: &[u8], rest: &[u8]) {
+    const COPIED_BYTES: usize = 32;
+    let length = bytes.len() - rest.len();
+    match bytes.first_chunk::<COPIED_BYTES>().filter(|_| length <= COPIED_BYTES) {
+        Some(chunk) => {
+            answers.extend_from_slice(chunk);
+            answers.truncate(answers.len() - COPIED_BYTES + length);
+        }
+        None => answers.extend_from_slice(&bytes[..length]),
     }
 }
 
 #[inline(always)]
-fn take_state(bytes: &mut &[u8], flags: u8, offer_id: OfferId) -> OfferState {
-    let mut take_change = || take_varint_if(bytes, flags & IS_CHANGED != 0);
-    let (version_age, terms_age, filled_quantity) = (take_change(), take_change(), take_change());
-    let quantity = take_varint_if(bytes, true);
-    let (lot_size, minimum_fill, expires_at) =
-        if flags & HAS_CONSTRAINTS == 0 { (0, 0, None) } else { take_constraints(bytes) };
-    let terms_version = Revision(offer_id.post_revision().0 + terms_age);
-    let (version, status) =
-        (Revision(terms_version.0 + version_age), OfferStatus::ALL[usize::from(flags & STATUS_MASK)]);
-    OfferState {
-        version,
-        terms_version,
-        quantity,
-        filled_quantity,
-        lot_size,
-        minimum_fill,
-        expires_at,
-        status,
-    }
+fn skip_wants(bytes: &mut &[u8], want_count: usize) {
+    skip_varints(bytes, 3 * want_count);
 }
 
+/// `offer` starts with the encoded state, identity and wants.
 #[inline(always)]
-fn append_answer(bytes: &mut Vec<u8>, check: &Check, want_limit: usize, answer: &Option<Answer>) {
-    match (answer, get_offer_id(check)) {
-        (Some(Answer::IdAbsent), _) => bytes.push(ID_ABSENT),
-        (Some(Answer::Leg { state, terms }), Some(offer_id)) => {
-            append_state(bytes, u8::from(terms.want.is_some()) * HAS_WANT, offer_id, state);
-            append_varints(bytes, [terms.member_id.0, terms.give_good.0.into()]);
-            if let Some(want) = terms.want {
-                append_varints(bytes, [want.good.0.into(), want.limit_give, want.limit_receive]);
-            }
+fn append_offer(
+    answers: &mut Vec<u8>,
+    check: &Check,
+    want_limit: usize,
+    offer: &[u8],
+    closed_at: UnixMillis,
+) {
+    let rest = &mut { offer };
+    skip_state(rest);
+    skip_varints_if(rest, true);
+    let labels = *rest;
+    let label_length = take_varint(rest) as usize;
+    *rest = &rest[label_length..];
+    let want_count = take_varint(rest);
+    match *check {
+        Check::Leg { want_index, .. } if u64::from(want_index) < want_count => {
+            answers.push(FOUND);
+            append_prefix(answers, offer, labels);
+            skip_wants(rest, want_index as usize);
+            let want = *rest;
+            skip_varints_if(rest, true);
+            skip_varints_if(rest, false);
+            append_prefix(answers, want, rest);
         }
-        (Some(Answer::Offer { wants, .. }), _) if wants.len() > want_limit => {
-            append_varints(bytes, [TOO_MANY_WANTS.into(), wants.len() as u64])
+        Check::Leg { .. } => {
+            answers.push(LEG_WITHOUT_WANT);
+            append_prefix(answers, offer, labels);
         }
-        (Some(Answer::Offer { state, identity, wants, closed_at }), Some(offer_id)) => {
-            append_state(bytes, 0, offer_id, state);
-            append_value(bytes, &(identity, wants, closed_at));
+        _ if want_count > want_limit as u64 => append_varints(answers, [TOO_MANY_WANTS.into(), want_count]),
+        _ => {
+            answers.push(FOUND);
+            skip_wants(rest, want_count as usize);
+            append_prefix(answers, offer, rest);
+            append_varints(answers, [closed_at]);
         }
-        _ => bytes.push(UNKNOWN),
     }
 }
 
 /// Decodes the answer to `check` and advances `bytes` past it. Returns `None` if only a shard can answer it.
 #[inline(always)]
 pub fn take_answer(bytes: &mut &[u8], check: &Check) -> Option<Answer> {
-    let flags = match take_array(bytes) {
+    let has_want = match take_array(bytes) {
         [UNKNOWN] => return None,
         [ID_ABSENT] => return Some(Answer::IdAbsent),
         [TOO_MANY_WANTS] => return Some(Answer::TooManyWants { want_count: take_value(bytes) }),
-        [flags] => flags,
+        [kind] => kind == FOUND,
     };
-    let state = take_state(bytes, flags, get_offer_id(check).expect("only an offer has a state"));
+    let state = take_state(bytes, get_offer_id(check).expect("only an offer has a state").post_revision());
     if let Check::Offer(_) = check {
         let (identity, wants, closed_at) = take_value(bytes);
         return Some(Answer::Offer { state, identity, wants, closed_at });
     }
     let (member_id, give_good) =
         (MemberId(take_varint_if(bytes, true)), Good(take_varint_if(bytes, true) as u32));
-    let want = (flags & HAS_WANT != 0).then(|| take_want(bytes));
+    let want = has_want.then(|| take_want(bytes));
     Some(Answer::Leg { state, terms: LegTerms { member_id, give_good, want } })
 }
 
@@ -210,6 +222,7 @@ impl Cache {
             group.extend(remaining.by_ref().take(PREFETCH_GROUP_SIZE));
             if group.is_empty() {
                 counts.byte_count += (checks.len() + answers.len()) as u64;
+                answers.extend_from_slice(&PADDING);
                 return answers;
             }
             for (check, _) in &group {
@@ -217,20 +230,38 @@ impl Cache {
                     self.prefetch_id(*key);
                 }
             }
-            self.prefetch_offers(group.iter().filter_map(|(check, _)| get_offer_id(check)));
-            counts.check_count += group.len() as u64;
-            for (check, want_limit) in group.drain(..) {
-                let answer = self.answer_check(check);
-                append_answer(&mut answers, &check, want_limit, &answer);
-                counts.unknown_count += u64::from(answer.is_none());
+            let offer_ids = group.iter().filter_map(|(check, _)| get_offer_id(check));
+            let hints = self.offers.locate_offers(offer_ids, LAST_LOOKUP_OFFSET);
+            let mut hints = hints.iter();
+            for (check, want_limit) in &group {
+                let is_known = match *check {
+                    Check::Id(key) => self.is_id_absent(key).then(|| answers.push(ID_ABSENT)),
+                    _ => (get_offer_id(check).zip(hints.next()))
+                        .and_then(|(offer_id, hint)| self.find_offer(offer_id, hint))
+                        .map(|(offer, closed_at)| {
+                            append_offer(&mut answers, check, *want_limit, offer, closed_at)
+                        }),
+                };
+                if is_known.is_none() {
+                    answers.push(UNKNOWN);
+                    counts.unknown_count += 1;
+                }
             }
+            counts.check_count += group.len() as u64;
+            group.clear();
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use folkring_book::{OfferIdentity, Want};
+    use crate::ALL_SLOTS;
+    use crate::offers::Hint;
+    use folkring_book::{OfferIdentity, OfferState, OfferStatus, Want};
+    use folkring_test_support::build_context;
+    use folkring_wire::Role;
+    use folkring_wire::codec::encode_value;
+    use folkring_wire::validation::CachePage;
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -240,7 +271,8 @@ mod tests {
         (random.random::<u64>() >> random.random_range(64 - bit_count..64)) * random.random_range(0..2)
     }
 
-    fn draw_lookup(random: &mut StdRng) -> (Check, Answer) {
+    /// The cache gets the offers of most checks.
+    fn draw_check(random: &mut StdRng, cache: &mut Cache) -> Check {
         let offer_id = OfferId(draw_value(random, 64));
         let terms_version = Revision(offer_id.post_revision().0 + draw_value(random, 50));
         let state = OfferState {
@@ -255,47 +287,55 @@ mod tests {
         };
         let (member_id, good) = (MemberId(draw_value(random, 64)), Good(draw_value(random, 32) as u32));
         let want = Want { good, limit_give: draw_value(random, 64), limit_receive: draw_value(random, 64) };
+        let identity = OfferIdentity {
+            member_id,
+            give_good: good,
+            offer_key: "k".repeat(random.random_range(0..3)).as_str().into(),
+            ..Default::default()
+        };
+        if random.random_bool(0.9) {
+            let wants =
+                (0..random.random_range(1..100)).map(|index| Want { good: Good(index * index), ..want });
+            cache.offers.insert_offer(
+                offer_id,
+                Hint::NONE,
+                &state,
+                &[&encode_value(&(identity, Vec::from_iter(wants)))],
+            );
+        }
+        let time_s = random.random_bool(0.9).then(|| draw_value(random, 48));
+        let low = time_s.map_or(0, |_| draw_value(random, 32));
         match random.random_range(0..3) {
-            0 => {
-                let (low, time_s) = (draw_value(random, 32), Some(draw_value(random, 48)));
-                (Check::Id(RequestKey { high: 0, low, slot: offer_id.slot(), time_s }), Answer::IdAbsent)
-            }
-            1 => {
-                let terms =
-                    LegTerms { member_id, give_good: good, want: random.random_bool(0.8).then_some(want) };
-                (
-                    Check::Leg { offer_id, want_index: draw_value(random, 32) as u32 },
-                    Answer::Leg { state, terms },
-                )
-            }
-            _ => {
-                let identity = OfferIdentity { member_id, offer_key: "key".into(), ..Default::default() };
-                let (wants, closed_at) =
-                    (vec![want; random.random_range(1..100)].into(), draw_value(random, 48));
-                (Check::Offer(offer_id), Answer::Offer { state, identity, wants, closed_at })
-            }
+            0 => Check::Id(RequestKey { high: 0, low, slot: offer_id.slot(), time_s }),
+            1 => Check::Leg { offer_id, want_index: draw_value(random, 8) as u32 },
+            _ => Check::Offer(offer_id),
         }
     }
 
     #[test]
-    fn checks_and_answers_survive_their_encoding() {
+    fn encoded_answers_equal_those_of_the_cache() {
         let (random, want_limit) = (&mut StdRng::seed_from_u64(1), 2 * DEFAULT_WANT_LIMIT);
-        let mut lookups = Vec::from_iter((0..5_000).map(|_| draw_lookup(random)));
-        let text_id = RequestKey { high: 0, low: 0, slot: Slot(9), time_s: None };
-        lookups.push((Check::Id(text_id), Answer::IdAbsent));
-        let (mut writer, mut answers, mut expected) = (CheckWriter::default(), Vec::new(), Vec::new());
-        lookups.iter().for_each(|(check, _)| writer.append_check(check, want_limit));
-        let checks = writer.into_bytes();
-        for ((check, limit), (expected_check, answer)) in decode_checks(&checks).zip(&lookups) {
-            assert_eq!(check, *expected_check);
-            let (want_count, answer) =
-                (answer.count_wants(), random.random_bool(0.9).then(|| answer.clone()));
-            append_answer(&mut answers, &check, limit, &answer);
-            let too_many_wants = Answer::TooManyWants { want_count: want_count as u16 };
-            expected.push(answer.map(|answer| if want_count > want_limit { too_many_wants } else { answer }));
-        }
-        assert_eq!(expected.len(), lookups.len());
+        let context = build_context(Role::Proxy, Default::default());
+        let mut cache = Cache::new(ALL_SLOTS, Default::default(), context.map(), &context.settings, 64 << 20);
+        let served_slots = (0..100).map(Slot).collect();
+        cache.ids.add_earlier_ids(&CachePage { served_slots, ..Default::default() }, &ALL_SLOTS);
+        let checks = Vec::from_iter((0..5_000).map(|_| draw_check(random, &mut cache)));
+        let mut writer = CheckWriter::default();
+        checks.iter().for_each(|check| writer.append_check(check, want_limit));
+        let (encoded, counts) = (writer.into_bytes(), &mut LookupCounts::default());
+        assert!(decode_checks(&encoded).map(|(check, _)| check).eq(checks.iter().copied()));
+        let answers = cache.answer_checks(&encoded, counts);
         let rest = &mut &answers[..];
-        assert!(lookups.iter().map(|(check, _)| take_answer(rest, check)).eq(expected) && rest.is_empty());
+        for check in &checks {
+            let expected = cache.answer_check(*check).map(|answer| match answer.count_wants() {
+                want_count if want_count > want_limit => {
+                    Answer::TooManyWants { want_count: want_count as u16 }
+                }
+                _ => answer,
+            });
+            assert_eq!(take_answer(rest, check), expected);
+        }
+        assert_eq!(*rest, PADDING);
+        assert!((500..2_500).contains(&counts.unknown_count), "{}", counts.unknown_count);
     }
 }

@@ -5,12 +5,13 @@
 //! pages of rows. See `journal/cache-rows.md`.
 
 mod index;
-mod record;
+pub(crate) mod record;
 mod rows;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
+use std::hint::select_unpredictable;
 
 use bytes::BytesMut;
 use folkring_book::{OfferId, OfferState, OfferStatus, Revision};
@@ -51,6 +52,30 @@ fn allocate_memory(capacity: usize, advisor: Option<MemoryAdvisor>) -> BytesMut 
     aligned
 }
 
+/// The probable rows of a group of offers.
+pub(super) struct Hints {
+    rows: SmallVec<[RowId; PREFETCH_GROUP_SIZE]>,
+    released_page_count: u64,
+}
+
+/// The probable row of one offer. It is valid only for that offer, because it has compared its tag.
+#[derive(Clone, Copy)]
+pub(super) struct Hint {
+    row: RowId,
+    released_page_count: u64,
+}
+
+impl Hint {
+    pub const NONE: Self = Self { row: RowId::NONE, released_page_count: 0 };
+}
+
+impl Hints {
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = Hint> {
+        self.rows.iter().map(|&row| Hint { row, released_page_count: self.released_page_count })
+    }
+}
+
 pub(super) struct OfferTable {
     index: Index,
     rows: Rows,
@@ -64,6 +89,7 @@ pub(super) struct OfferTable {
     /// This many of those may be dropped.
     pub droppable_count: u64,
     pub eviction_count: u64,
+    released_page_count: u64,
     buffer: Vec<u8>,
 }
 
@@ -78,6 +104,7 @@ impl OfferTable {
             closed_count: 0,
             droppable_count: 0,
             eviction_count: 0,
+            released_page_count: 0,
             buffer: Vec::new(),
         };
         table.set_max_bytes(max_bytes);
@@ -104,24 +131,40 @@ impl OfferTable {
     /// Walks the lookups of a group of offers in lockstep, so that their cache misses overlap. A prefetch waits for its address
     /// translation, and those overlap only in a loop that does nothing else.
     #[inline]
-    pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId>, last_offset: usize) {
-        let mut hashes = SmallVec::<[u64; PREFETCH_GROUP_SIZE]>::from_iter(offer_ids.map(hash_offer_id));
-        let rows = self.index.collect_candidates(&mut hashes);
-        rows.iter().for_each(|&row| self.rows.prefetch_row(row, last_offset));
+    pub fn locate_offers(&self, offer_ids: impl Iterator<Item = OfferId>, last_offset: usize) -> Hints {
+        let hashes = SmallVec::<[u64; PREFETCH_GROUP_SIZE]>::from_iter(offer_ids.map(hash_offer_id));
+        let rows = self.index.collect_candidates(&hashes);
+        if self.index.entry_count > 0 {
+            for &row in &rows {
+                self.rows.prefetch_row(select_unpredictable(row == RowId::NONE, RowId(0), row), last_offset);
+            }
+        }
+        Hints { rows, released_page_count: self.released_page_count }
     }
 
-    /// Returns the state, and bytes that start with the encoded identity and wants.
-    #[inline]
-    pub fn get_offer(&self, offer_id: OfferId) -> Option<(OfferState, &[u8])> {
-        let row = self.index.find_row(hash_offer_id(offer_id), &self.rows)?;
-        Some(record::decode_row(self.rows.read_row(row), offer_id.post_revision()))
+    /// A hint saves the second search of the index. A row that was freed since then no longer has the hash.
+    #[inline(always)]
+    fn find_row(&self, offer_id: OfferId, hint: Hint) -> Option<RowId> {
+        let hash = hash_offer_id(offer_id);
+        let is_usable = hint.row != RowId::NONE && hint.released_page_count == self.released_page_count;
+        match is_usable && record::has_hash(self.rows.read_row(hint.row), hash) {
+            true => Some(hint.row),
+            false => self.index.find_row(hash, &self.rows),
+        }
+    }
+
+    /// Returns bytes that start with the offer's encoded state, identity and wants, and whether it is open.
+    #[inline(always)]
+    pub fn get_offer(&self, offer_id: OfferId, hint: Hint) -> Option<(&[u8], bool)> {
+        let row = self.rows.read_row(self.find_row(offer_id, hint)?);
+        Some((&row[record::STATE_OFFSET..], record::read_status(row) == OfferStatus::Open))
     }
 
     /// Adds or replaces the offer. The concatenation of `terms` is the encoded identity and wants. An offer that can never
     /// fit is only removed.
     #[inline]
-    pub fn insert_offer(&mut self, offer_id: OfferId, state: &OfferState, terms: &[&[u8]]) {
-        let previous_row = self.index.find_row(hash_offer_id(offer_id), &self.rows);
+    pub fn insert_offer(&mut self, offer_id: OfferId, hint: Hint, state: &OfferState, terms: &[&[u8]]) {
+        let previous_row = self.find_row(offer_id, hint);
         self.store_offer(offer_id, previous_row, state, terms);
     }
 
@@ -160,8 +203,8 @@ impl OfferTable {
 
     /// Applies a fill, a cancel or an expiry. Does nothing if the offer is absent.
     #[inline(always)]
-    pub fn apply_progress(&mut self, revision: Revision, change: &Change) {
-        let Some(row) = self.index.find_row(hash_offer_id(change.offer_id), &self.rows) else { return };
+    pub fn apply_progress(&mut self, revision: Revision, change: &Change, hint: Hint) {
+        let Some(row) = self.find_row(change.offer_id, hint) else { return };
         if record::write_progress(self.rows.write_row(row), revision, change) {
             self.record_status(row, change.status);
         } else {
@@ -172,10 +215,11 @@ impl OfferTable {
     #[cold]
     fn widen_row(&mut self, row: RowId, version: Revision, change: &Change) {
         let bytes = self.rows.read_row(row)[..self.rows.get_row_bytes(row)].to_vec();
-        let (state, terms) = record::decode_row(&bytes, change.offer_id.post_revision());
+        let mut terms = &bytes[record::STATE_OFFSET..];
+        let state = record::take_state(&mut terms, change.offer_id.post_revision());
         let state =
             OfferState { version, filled_quantity: change.filled_quantity, status: change.status, ..state };
-        self.insert_offer(change.offer_id, &state, &[terms]);
+        self.insert_offer(change.offer_id, Hint::NONE, &state, &[terms]);
     }
 
     #[inline(always)]
@@ -201,8 +245,7 @@ impl OfferTable {
         if byte_count > self.rows.get_page_bytes() {
             return None;
         }
-        let max_index_bytes = self.max_bytes.saturating_sub(self.rows.count_bytes());
-        while !self.index.reserve_entry(&self.rows, max_index_bytes, self.advise_huge_pages) {
+        while !self.index.reserve_entry(&self.rows, self.max_bytes, self.advise_huge_pages) {
             let (page_index, _) = self.rows.find_emptiest_page()?;
             self.evict_page(page_index);
         }
@@ -224,6 +267,7 @@ impl OfferTable {
     }
 
     fn evict_page(&mut self, page_index: usize) {
+        self.released_page_count += 1;
         let rows = self.rows.release_page(page_index);
         let rows = Vec::from_iter(rows.map(|row| (record::read_hash(self.rows.read_row(row)), row)));
         for group in rows.chunks(DROPPED_GROUP_SIZE) {

@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{Cache, LoggedChange, PREFETCH_GROUP_SIZE};
+use crate::offers::Hint;
 
 /// What the cache has applied since a page was requested.
 struct PendingPage {
@@ -129,7 +130,7 @@ impl Cache {
                     }
                     None => {}
                 }
-                self.offers.insert_offer(offer_id, &state, &[terms]);
+                self.offers.insert_offer(offer_id, Hint::NONE, &state, &[terms]);
             }
         }
         self.ids.add_earlier_ids(page, &self.slots);

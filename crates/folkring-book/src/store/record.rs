@@ -86,7 +86,7 @@ pub fn take_want(bytes: &mut &[u8]) -> Want {
 
 /// Skips whole words by counting the last bytes of varints, because an offer can have 1,024 wants.
 #[inline]
-fn skip_varints(bytes: &mut &[u8], mut varint_count: usize) {
+pub fn skip_varints(bytes: &mut &[u8], mut varint_count: usize) {
     while varint_count > 8
         && let Some((word, rest)) = bytes.split_first_chunk()
     {

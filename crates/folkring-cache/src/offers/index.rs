@@ -4,6 +4,8 @@
 //! the next and counts those entries, so a removal leaves no tombstone. The index grows in small steps: it first clears
 //! the larger table, and then moves the entries, while lookups search both tables.
 
+use std::hint::select_unpredictable;
+
 use bytes::BytesMut;
 use folkring_book::store::prefetch_address;
 use folkring_role::context::MemoryAdvisor;
@@ -180,43 +182,42 @@ impl Index {
         }
     }
 
-    /// Prefetches the buckets that a lookup or an insertion of each of `hashes` reads, and returns the first rows with their
-    /// tags. Those are nearly always the right ones.
+    /// Prefetches the buckets that a lookup or an insertion of each of `hashes` reads, and returns for each the first row with
+    /// its tag, or `RowId::NONE`. That is nearly always the right row.
     #[inline(always)]
-    pub(super) fn collect_candidates(
-        &self,
-        mut hashes: &mut [u64],
-    ) -> SmallVec<[RowId; PREFETCH_GROUP_SIZE]> {
-        let mut rows = SmallVec::from_elem(RowId(0), hashes.len());
-        let mut row_count = 0;
+    pub(super) fn collect_candidates(&self, hashes: &[u64]) -> SmallVec<[RowId; PREFETCH_GROUP_SIZE]> {
+        let mut rows = SmallVec::from_elem(RowId::NONE, hashes.len());
+        let mut indexes = SmallVec::<[u32; PREFETCH_GROUP_SIZE]>::from_iter(0..hashes.len() as u32);
+        let mut pending = &mut indexes[..];
         let previous_passes = self.previous_table.iter().map(|table| (table, 0, true));
         let passes = previous_passes
             .chain((0..PREFETCHED_BUCKET_COUNT).map(|distance| (&self.table, distance, false)));
         for (table, distance, is_previous) in passes.filter(|(table, ..)| !table.buckets().is_empty()) {
             let (buckets, rows) = (table.buckets(), &mut rows[..]);
-            let get_bucket =
-                |hash| &buckets[(table.compute_home_index(hash) + distance).min(buckets.len() - 1)];
-            hashes.iter().for_each(|&hash| prefetch_address(get_bucket(hash)));
+            let locate_bucket = |index: u32| table.compute_home_index(hashes[index as usize]) + distance;
+            pending
+                .iter()
+                .for_each(|&index| prefetch_address(buckets.as_ptr().wrapping_add(locate_bucket(index))));
             // Whether a tag matches is unpredictable, so this loop has no branch on it.
             let mut pending_count = 0;
-            for index in 0..hashes.len() {
-                let (hash, bucket) = (hashes[index], get_bucket(hashes[index]));
-                let mask = match_tag(bucket, hash);
+            for pending_index in 0..pending.len() {
+                let index = pending[pending_index];
+                let Some(bucket) = buckets.get(locate_bucket(index)) else { continue };
+                let mask = match_tag(bucket, hashes[index as usize]);
                 let entry_index = (mask | 1 << (ENTRY_COUNT - 1)).trailing_zeros() as usize;
-                rows[row_count] = RowId(u32::from_le_bytes(bucket[ROWS_OFFSET..].as_chunks().0[entry_index]));
-                row_count += usize::from(mask != 0);
+                let row = RowId(u32::from_le_bytes(bucket[ROWS_OFFSET..].as_chunks().0[entry_index]));
+                rows[index as usize] = select_unpredictable(mask != 0, row, RowId::NONE);
                 let is_full = read_field(bucket, MASK_OFFSET) == (1 << ENTRY_COUNT) - 1;
                 let continues = is_previous | is_full | (read_field(bucket, OVERFLOW_OFFSET) > 0);
-                hashes[pending_count] = hash;
+                pending[pending_count] = index;
                 pending_count += usize::from((mask == 0) & continues);
             }
-            hashes = &mut hashes[..pending_count];
+            pending = &mut pending[..pending_count];
         }
-        rows.truncate(row_count);
         rows
     }
 
-    #[inline(always)]
+    #[inline]
     pub(super) fn find_row(&self, hash: u64, rows: &Rows) -> Option<RowId> {
         let is_match = |row| record::has_hash(rows.read_row(row), hash);
         match self.table.find_entry(hash, is_match) {
@@ -241,7 +242,7 @@ impl Index {
         is_removed
     }
 
-    /// Returns false if another entry needs a table of more than `max_bytes`.
+    /// Returns false if another entry needs more than the index's share of `max_bytes`, which is for it and the rows.
     #[inline]
     pub(super) fn reserve_entry(
         &mut self,
@@ -251,9 +252,13 @@ impl Index {
     ) -> bool {
         let bucket_count = self.table.buckets().len();
         if !self.is_growing() && self.entry_count >= MAX_MEAN_ENTRY_COUNT * bucket_count {
-            let next_count = (bucket_count + bucket_count / 4 + 1).min(max_bytes / CACHE_LINE_BYTES);
+            // The rows of a full bucket, if they are like the present ones.
+            let row_bytes = MAX_MEAN_ENTRY_COUNT * rows.count_used_bytes() / self.entry_count.max(1);
+            let next_count = (bucket_count + bucket_count / 4 + 1)
+                .min(max_bytes / (CACHE_LINE_BYTES + row_bytes))
+                .min(max_bytes.saturating_sub(rows.count_bytes()) / CACHE_LINE_BYTES);
             // A smaller gain is not worth moving every entry.
-            if next_count <= bucket_count + bucket_count / 8 {
+            if next_count <= bucket_count + bucket_count / 32 {
                 return false;
             }
             self.next_table = Some(Table(allocate_memory(next_count * CACHE_LINE_BYTES, advisor)));

@@ -2,8 +2,8 @@
 //!
 //! | Bytes | Field |
 //! |---|---|
-//! | 1 | Flags |
 //! | 7 | The hash of the offer's id, without the tag. The hash is a bijection, so it stands for the id. |
+//! | 1 | Flags. The *state* starts here, and an answer to a proxy copies it. |
 //! | 4, or 8 with `HAS_LONG_AGE` | `version` less the post's revision |
 //! | 1 to 8, as `quantity` needs | `filled_quantity` |
 //! | Varints | With `IS_EDITED`, `terms_version` less the post's revision; `quantity`; with `HAS_CONSTRAINTS`, those |
@@ -20,7 +20,8 @@ const IS_EDITED: u8 = 8;
 const HAS_CONSTRAINTS: u8 = 16;
 /// The bits from here on are the length of `filled_quantity` less one.
 const FILL_LENGTH_SHIFT: u32 = 5;
-const AGE_OFFSET: usize = 8;
+pub(super) const STATE_OFFSET: usize = 7;
+const AGE_OFFSET: usize = STATE_OFFSET + 1;
 /// Each field of fixed width is accessed as eight bytes.
 pub(super) const MIN_ROW_BYTES: usize = 24;
 
@@ -32,7 +33,7 @@ fn read_word(row: &[u8], offset: usize) -> u64 {
 /// The hash with a tag of 0.
 #[inline(always)]
 pub(super) fn read_hash(row: &[u8]) -> u64 {
-    read_word(row, 0) & !0xff
+    read_word(row, 0) << 8
 }
 
 /// The index must have compared the tag.
@@ -43,7 +44,7 @@ pub(super) fn has_hash(row: &[u8], hash: u64) -> bool {
 
 #[inline(always)]
 pub(super) fn read_status(row: &[u8]) -> OfferStatus {
-    OfferStatus::ALL[usize::from(row[0] & STATUS_MASK)]
+    OfferStatus::ALL[usize::from(row[STATE_OFFSET] & STATUS_MASK)]
 }
 
 /// The lengths of the age and of `filled_quantity`.
@@ -57,19 +58,25 @@ fn build_mask(length: usize) -> u64 {
     u64::MAX >> (64 - 8 * length)
 }
 
-/// Returns the state, and bytes that start with the encoded identity and wants.
+/// Makes a free row match no offer.
 #[inline(always)]
-pub(super) fn decode_row(row: &[u8], post_revision: Revision) -> (OfferState, &[u8]) {
-    let (flags, (age_length, fill_length)) = (row[0], get_lengths(row[0]));
-    let version = Revision(post_revision.0 + (read_word(row, AGE_OFFSET) & build_mask(age_length)));
-    let filled_quantity = read_word(row, AGE_OFFSET + age_length) & build_mask(fill_length);
-    let fields = &mut &row[AGE_OFFSET + age_length + fill_length..];
-    let terms_version = Revision(post_revision.0 + take_varint_if(fields, flags & IS_EDITED != 0));
-    let quantity = take_varint_if(fields, true);
+pub(super) fn erase_hash(row: &mut [u8]) {
+    row[..STATE_OFFSET].fill(0);
+}
+
+/// Decodes the state with which `bytes` starts, and advances `bytes` past it. It reads up to seven bytes beyond.
+#[inline(always)]
+pub fn take_state(bytes: &mut &[u8], post_revision: Revision) -> OfferState {
+    let (flags, (age_length, fill_length)) = (bytes[0], get_lengths(bytes[0]));
+    let version = Revision(post_revision.0 + (read_word(bytes, 1) & build_mask(age_length)));
+    let filled_quantity = read_word(bytes, 1 + age_length) & build_mask(fill_length);
+    *bytes = &bytes[1 + age_length + fill_length..];
+    let terms_version = Revision(post_revision.0 + take_varint_if(bytes, flags & IS_EDITED != 0));
+    let quantity = take_varint_if(bytes, true);
     let (lot_size, minimum_fill, expires_at) =
-        if flags & HAS_CONSTRAINTS == 0 { (0, 0, None) } else { take_constraints(fields) };
-    let status = read_status(row);
-    let state = OfferState {
+        if flags & HAS_CONSTRAINTS == 0 { (0, 0, None) } else { take_constraints(bytes) };
+    let status = OfferStatus::ALL[usize::from(flags & STATUS_MASK)];
+    OfferState {
         version,
         terms_version,
         quantity,
@@ -78,8 +85,29 @@ pub(super) fn decode_row(row: &[u8], post_revision: Revision) -> (OfferState, &[
         minimum_fill,
         expires_at,
         status,
-    };
-    (state, fields)
+    }
+}
+
+/// Like [`take_state`], without decoding.
+#[inline(always)]
+pub fn skip_state(bytes: &mut &[u8]) {
+    let (flags, (age_length, fill_length)) = (bytes[0], get_lengths(bytes[0]));
+    *bytes = &bytes[1 + age_length + fill_length..];
+    skip_varints_if(bytes, flags & IS_EDITED != 0);
+    if flags & HAS_CONSTRAINTS != 0 {
+        take_constraints(bytes);
+    }
+}
+
+/// Skips one varint, or two if `has_second`.
+#[inline(always)]
+pub fn skip_varints_if(bytes: &mut &[u8], has_second: bool) {
+    let end_bits =
+        !bytes.first_chunk().map_or(u64::MAX, |word| u64::from_le_bytes(*word)) & 0x8080_8080_8080_8080;
+    match end_bits & end_bits.wrapping_sub(has_second.into()) {
+        0 => _ = (take_varint_if(bytes, true), take_varint_if(bytes, has_second)),
+        end_bits => *bytes = &bytes[end_bits.trailing_zeros() as usize / 8 + 1..],
+    }
 }
 
 /// Replaces the contents of `buffer` with the part of a row that precedes the identity.
@@ -95,7 +123,7 @@ pub(super) fn encode_state(buffer: &mut Vec<u8>, hash: u64, post_revision: Revis
     let (age_length, fill_length) = get_lengths(flags);
     buffer.clear();
     for (value, length) in
-        [(hash & !0xff | u64::from(flags), 8), (age, age_length), (state.filled_quantity, fill_length)]
+        [(hash >> 8 | u64::from(flags) << 56, 8), (age, age_length), (state.filled_quantity, fill_length)]
     {
         buffer.extend_from_slice(&value.to_le_bytes());
         buffer.truncate(buffer.len() - (8 - length));
@@ -111,7 +139,7 @@ pub(super) fn encode_state(buffer: &mut Vec<u8>, hash: u64, post_revision: Revis
 #[inline(always)]
 pub(super) fn write_progress(row: &mut [u8], revision: Revision, change: &Change) -> bool {
     let row: &mut [u8; MIN_ROW_BYTES] = row.first_chunk_mut().expect("a row has MIN_ROW_BYTES");
-    let ((age_length, fill_length), offer_id) = (get_lengths(row[0]), change.offer_id);
+    let ((age_length, fill_length), offer_id) = (get_lengths(row[STATE_OFFSET]), change.offer_id);
     let (age_mask, fill_mask) = (build_mask(age_length), build_mask(fill_length));
     let (age_word, fill_word) = (read_word(row, AGE_OFFSET), read_word(row, AGE_OFFSET + age_length));
     assert!(
@@ -122,7 +150,7 @@ pub(super) fn write_progress(row: &mut [u8], revision: Revision, change: &Change
     if age & !age_mask | change.filled_quantity & !fill_mask != 0 {
         return false;
     }
-    row[0] = row[0] & !STATUS_MASK | change.status as u8;
+    row[STATE_OFFSET] = row[STATE_OFFSET] & !STATUS_MASK | change.status as u8;
     // The second word covers the bytes beyond a short age.
     row[AGE_OFFSET..][..8].copy_from_slice(&age.to_le_bytes());
     row[AGE_OFFSET + age_length..][..8]

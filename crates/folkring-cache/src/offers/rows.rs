@@ -5,7 +5,7 @@ use folkring_book::store::prefetch_address;
 use folkring_role::context::MemoryAdvisor;
 
 use super::allocate_memory;
-use super::record::MIN_ROW_BYTES;
+use super::record::{MIN_ROW_BYTES, erase_hash};
 
 /// Every row starts at a multiple of this.
 const UNIT_BYTES: usize = 2;
@@ -25,6 +25,9 @@ const CANDIDATE_PAGE_COUNT: usize = 32;
 pub(super) struct RowId(pub(super) u32);
 
 impl RowId {
+    /// No row starts in the last unit.
+    pub(super) const NONE: Self = Self(u32::MAX);
+
     #[inline(always)]
     fn get_offset(self) -> usize {
         self.0 as usize * UNIT_BYTES
@@ -55,6 +58,7 @@ pub(super) struct Rows {
     /// The indexes of the pages without rows.
     free_pages: Vec<usize>,
     next_candidate_index: usize,
+    used_bytes: usize,
 }
 
 impl Rows {
@@ -68,6 +72,7 @@ impl Rows {
             free_rows: vec![Vec::new(); find_size_class(1 << page_bits).0 + 1],
             free_pages: Vec::new(),
             next_candidate_index: 0,
+            used_bytes: 0,
         }
     }
 
@@ -77,6 +82,10 @@ impl Rows {
 
     pub(super) fn count_bytes(&self) -> usize {
         self.pages.len() << self.page_bits
+    }
+
+    pub(super) fn count_used_bytes(&self) -> usize {
+        self.used_bytes
     }
 
     /// The row and the rest of its chunk, so that each varint loads as one word.
@@ -112,8 +121,10 @@ impl Rows {
     /// Returns `None` if the size class has no free row. `byte_count` must not exceed a page.
     #[inline(always)]
     pub(super) fn allocate_row(&mut self, byte_count: usize) -> Option<RowId> {
-        let free_rows = &mut self.free_rows[find_size_class(byte_count).0];
+        let (class_index, row_bytes) = find_size_class(byte_count);
+        let free_rows = &mut self.free_rows[class_index];
         let row = free_rows.pop()?;
+        self.used_bytes += row_bytes;
         if let Some(&later) = free_rows.get(free_rows.len().wrapping_sub(4)) {
             self.prefetch_row(later, byte_count - 1);
         }
@@ -123,7 +134,9 @@ impl Rows {
 
     #[inline]
     pub(super) fn free_row(&mut self, row: RowId) {
-        let class_index = find_size_class(self.get_row_bytes(row)).0;
+        erase_hash(self.write_row(row));
+        let (class_index, row_bytes) = find_size_class(self.get_row_bytes(row));
+        self.used_bytes -= row_bytes;
         self.pages[row.get_offset() >> self.page_bits].used_count -= 1;
         self.free_rows[class_index].push(row);
     }
@@ -175,6 +188,7 @@ impl Rows {
         let (rows, page_bits) = (self.list_rows(page_index), self.page_bits);
         let Page { row_units, used_count } = std::mem::take(&mut self.pages[page_index]);
         let row_bytes = usize::from(row_units) * UNIT_BYTES;
+        self.used_bytes -= usize::from(used_count) * row_bytes;
         if usize::from(used_count) < self.get_page_bytes() / row_bytes {
             self.free_rows[find_size_class(row_bytes).0]
                 .retain(|row| row.get_offset() >> page_bits != page_index);

@@ -8,6 +8,11 @@ use super::*;
 
 const BASE_REVISION: Revision = Revision(1 << 40);
 
+fn read_offer(table: &OfferTable, offer_id: OfferId) -> Option<(OfferState, &[u8])> {
+    let mut bytes = table.get_offer(offer_id, Hint::NONE)?.0;
+    Some((record::take_state(&mut bytes, offer_id.post_revision()), bytes))
+}
+
 fn draw_value(random: &mut StdRng) -> u64 {
     (random.random::<u64>() >> random.random_range(0..64)) * random.random_range(0..2)
 }
@@ -20,7 +25,7 @@ fn uses_nine_tenths_of_its_budget_before_it_evicts() {
         offer_count += 1;
         let version = Revision(BASE_REVISION.0 + offer_count);
         let state = OfferState { version, terms_version: version, ..Default::default() };
-        table.insert_offer(OfferId::new(version, Slot(0)), &state, &[&[0; 78]]);
+        table.insert_offer(OfferId::new(version, Slot(0)), Hint::NONE, &state, &[&[0; 78]]);
     }
     // A row and its index entry take about 100 bytes.
     assert!(offer_count as usize * 100 > max_bytes * 9 / 10, "offer_count is {offer_count}");
@@ -33,9 +38,17 @@ fn returns_the_last_write_or_nothing_and_stays_within_its_budget() {
         let draw_id = |_| OfferId::new(Revision(BASE_REVISION.0 ^ draw_value(random) >> 13), Slot(7));
         let offer_ids: Vec<_> = (0..5_000).map(draw_id).collect();
         let mut expected = BTreeMap::<OfferId, (OfferState, Vec<u8>)>::new();
-        let mut closed_counts = Vec::new();
+        let (mut closed_counts, mut group) = (Vec::new(), Vec::new());
         for step in 0..60_000_u64 {
-            let offer_id = offer_ids[random.random_range(0..offer_ids.len())];
+            // A group's hints grow stale while its earlier changes move, free and evict rows.
+            if group.is_empty() {
+                let group_ids =
+                    Vec::from_iter((0..500).map(|_| offer_ids[random.random_range(0..offer_ids.len())]));
+                group.extend(
+                    group_ids.iter().copied().zip(table.locate_offers(group_ids.iter().copied(), 0).iter()),
+                );
+            }
+            let (offer_id, hint) = group.pop().unwrap();
             let version = Revision((1 << 52) + step);
             closed_counts.push(table.closed_count());
             table.droppable_count = closed_counts[step.saturating_sub(500) as usize];
@@ -55,7 +68,7 @@ fn returns_the_last_write_or_nothing_and_stays_within_its_budget() {
                     ..Default::default()
                 };
                 let terms = vec![step as u8; random.random_range(1..200)];
-                table.insert_offer(offer_id, &state, &[&terms]);
+                table.insert_offer(offer_id, hint, &state, &[&terms]);
                 expected.insert(offer_id, (state, terms));
             } else if expected.get(&offer_id).is_none_or(|(state, _)| state.is_open()) {
                 let OfferState { version: previous_version, quantity, .. } =
@@ -68,11 +81,11 @@ fn returns_the_last_write_or_nothing_and_stays_within_its_budget() {
                     fill_quantity: 0,
                     status,
                 };
-                table.apply_progress(version, &change);
+                table.apply_progress(version, &change, hint);
                 expected.entry(offer_id).and_modify(|(state, _)| update(state));
             }
             let offer_id = offer_ids[random.random_range(0..offer_ids.len())];
-            match (table.get_offer(offer_id), expected.get(&offer_id)) {
+            match (read_offer(&table, offer_id), expected.get(&offer_id)) {
                 (Some((state, terms)), expected) => {
                     assert_eq!(state, expected.unwrap().0);
                     assert!(terms.starts_with(&expected.unwrap().1));
@@ -82,10 +95,10 @@ fn returns_the_last_write_or_nothing_and_stays_within_its_budget() {
                 }
                 (None, _) => {}
             }
-            assert!(table.get_offer(OfferId::new(offer_id.post_revision(), Slot(8))).is_none());
+            assert!(read_offer(&table, OfferId::new(offer_id.post_revision(), Slot(8))).is_none());
             assert!(table.count_bytes() <= max_bytes);
         }
-        let found_count = expected.keys().filter(|&&offer_id| table.get_offer(offer_id).is_some()).count();
+        let found_count = expected.keys().filter(|&&offer_id| read_offer(&table, offer_id).is_some()).count();
         assert_eq!(table.count_offers(), found_count);
         assert!(found_count >= (max_bytes / 400).min(100) && found_count < expected.len());
     }
@@ -103,7 +116,7 @@ fn cancel_offer(table: &mut OfferTable, offer_id: OfferId, revision: Revision) {
     let (previous_version, status) = (offer_id.post_revision(), OfferStatus::Cancelled);
     let change =
         Change { offer_id, previous_version, quantity: 9, filled_quantity: 0, fill_quantity: 0, status };
-    table.apply_progress(revision, &change);
+    table.apply_progress(revision, &change, Hint::NONE);
 }
 
 #[test]
@@ -112,11 +125,11 @@ fn every_offer_is_found_while_the_index_grows() {
     for number in 0..100_000 {
         offer_ids.push(insert_post(&mut table, number, 10));
         let earlier_number = number * 7_919 % offer_ids.len() as u64;
-        table.prefetch_offers(
-            [offer_ids[earlier_number as usize], OfferId(1)].into_iter(),
-            LAST_LOOKUP_OFFSET,
+        table.locate_offers([offer_ids[earlier_number as usize], OfferId(1)].into_iter(), LAST_LOOKUP_OFFSET);
+        assert_eq!(
+            read_offer(&table, offer_ids[earlier_number as usize]).unwrap().1[0],
+            earlier_number as u8
         );
-        assert_eq!(table.get_offer(offer_ids[earlier_number as usize]).unwrap().1[0], earlier_number as u8);
     }
     assert!(table.count_bytes() < 100_000 * 34, "{}", table.count_bytes());
 }
@@ -143,7 +156,7 @@ fn version_far_after_the_post_widens_the_row() {
     let (mut table, revision) = (OfferTable::new(1 << 20), Revision(BASE_REVISION.0 + (1 << 33)));
     let offer_ids = [1, 2].map(|number| insert_post(&mut table, number, 10));
     cancel_offer(&mut table, offer_ids[0], revision);
-    let (state, terms) = table.get_offer(offer_ids[0]).unwrap();
+    let (state, terms) = read_offer(&table, offer_ids[0]).unwrap();
     assert_eq!((state.version, state.status, &terms[..10]), (revision, OfferStatus::Cancelled, &[1; 10][..]));
-    assert!(table.get_offer(offer_ids[1]).unwrap().0.is_open());
+    assert!(read_offer(&table, offer_ids[1]).unwrap().0.is_open());
 }
