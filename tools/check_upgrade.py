@@ -37,10 +37,10 @@ def import_offers(cluster: LocalCluster, member_ids: range) -> None:
     assert cluster.run_command("import", path)["added_count"] == len(member_ids)
 
 
-def export_state(cluster: LocalCluster) -> list[str]:
+def export_state(cluster: LocalCluster, *access: object) -> list[str]:
     path, rows = cluster.directory / "export.csv", []
     for options in ([], ["--fills"]):
-        cluster.run_command("export", path, *options)
+        cluster.run_command("export", path, *options, *access)
         rows += sorted(path.read_text().splitlines())
     return rows
 
@@ -95,8 +95,11 @@ def check_restore(
     """Returns the state hash."""
     with create_cluster_directory(binary) as restored:
         state_hash = restored.run_command("restore", location, *options)["state_hash"]
-        restored.run_command("cluster", "start", *(options or ("--archive", restored.directory / "history")))
-        assert export_state(LocalCluster(client_binary, restored.directory)) == expected
+        start_options = options or ("--archive", restored.directory / "history")
+        status = restored.run_command("cluster", "start", *start_options)
+        # An old command line cannot read the map in a directory that the new release has created.
+        access = "--endpoint", status["endpoints"][0], "--token-file", status["token_file"]
+        assert export_state(LocalCluster(client_binary, restored.directory), *access) == expected
     return str(state_hash)
 
 

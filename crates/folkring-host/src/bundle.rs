@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster.json    identity, settings and the public keys of tokens
-//! map-3           a cluster map from which a machine finds its peers; it may be outdated
+//! map-5           a cluster map from which a machine finds its peers; it may be outdated
 //! ca.pem          the trusted certificate authorities
 //! machine-N.pem   the certificate and key of machine N
 //! ```

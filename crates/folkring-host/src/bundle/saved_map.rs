@@ -1,6 +1,7 @@
 //! The cluster map in a bundle or a data directory, stored as one checksummed frame.
 //!
-//! Storage format 2 has the map in the file `map`, and later formats in `map-3`.
+//! Storage format 2 has the map in the file `map`, formats 3 and 4 in `map-3`, and format 5 in `map-5`. An upgrade leaves `map-3`
+//! as it is, because the previous command line reads the endpoints from it and cannot decode a later map.
 
 use std::fs;
 use std::path::Path;
@@ -14,7 +15,8 @@ use uuid::Uuid;
 use crate::files::{open_private_file, remove_file, write_file};
 use crate::transport::frame::{FrameWriter, decode_frames};
 
-const FILE_NAME: &str = "map-3";
+const FILE_NAME: &str = "map-5";
+const FORMAT_3_FILE_NAME: &str = "map-3";
 const FORMAT_2_FILE_NAME: &str = "map";
 /// Replaces a map of format 2, with the nil cluster id. A server of that format then refuses the directory as another
 /// cluster's, instead of mistaking the converted files for damaged ones and discarding them.
@@ -28,7 +30,8 @@ pub struct SavedMap {
 
 impl SavedMap {
     pub fn read(directory: &Path) -> Result<Self> {
-        let path = directory.join(FILE_NAME);
+        let mut paths = [FILE_NAME, FORMAT_3_FILE_NAME].map(|name| directory.join(name)).into_iter();
+        let path = paths.find(|path| path.exists()).unwrap_or_else(|| directory.join(FILE_NAME));
         if !path.exists()
             && let Ok(saved) = Self::read_file(&directory.join(FORMAT_2_FILE_NAME))
         {
@@ -44,7 +47,9 @@ impl SavedMap {
     }
 
     pub fn remove_files(directory: &Path) -> Result<()> {
-        [FORMAT_2_FILE_NAME, FILE_NAME].iter().try_for_each(|name| remove_file(&directory.join(name)))
+        [FORMAT_2_FILE_NAME, FORMAT_3_FILE_NAME, FILE_NAME]
+            .iter()
+            .try_for_each(|name| remove_file(&directory.join(name)))
     }
 
     /// Stores this map unless `directory` holds one that is as new. Returns whether it was stored.
@@ -84,4 +89,29 @@ fn write_frame(path: &Path, value: &impl Serialize) -> Result<()> {
     let mut writer = FrameWriter::default();
     writer.push_message(value)?;
     write_file(path, writer.get_unwritten_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_topology::plan_cluster;
+
+    use super::*;
+
+    #[test]
+    fn newer_map_leaves_the_file_of_the_previous_release_unchanged() {
+        let directory = tempfile::tempdir().unwrap();
+        let map = plan_cluster(vec![Default::default(); 3], &Default::default()).unwrap();
+        let create_saved_map = |version| SavedMap {
+            cluster_id: Uuid::max(),
+            map: Arc::new(ClusterMap { version, ..map.clone() }),
+        };
+        let old_path = directory.path().join("map-3");
+        write_frame(&old_path, &create_saved_map(7)).unwrap();
+        assert_eq!(
+            [6, 8].map(|version| create_saved_map(version).write_if_newer(directory.path()).unwrap()),
+            [false, true]
+        );
+        assert_eq!(SavedMap::read(directory.path()).unwrap().map.version, 8);
+        assert_eq!(read_frame(&old_path).unwrap().map.version, 7);
+    }
 }
