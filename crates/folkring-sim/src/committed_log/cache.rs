@@ -10,6 +10,8 @@ use folkring_wire::validation::{Answer, Check};
 use super::CommittedLog;
 
 const RECENT_TRANSACTION_COUNT: usize = 8;
+/// An offer of the overload scenarios has tens of thousands of fills, and each poll of a cache is checked.
+const MAX_SEARCHED_VERSION_COUNT: usize = 100;
 
 impl CommittedLog {
     /// Checks the id and the offers of one recent and one arbitrary transaction, which `sample_number` selects.
@@ -52,10 +54,11 @@ impl CommittedLog {
             self.find_transaction(offer.version)
                 .is_some_and(|logged| matches!(logged.changes[..], [OfferChange::Whole(_)]))
         };
-        assert_eq!(
-            Some(state.terms_version),
-            versions.find(has_new_terms).map(|offer| offer.version),
-            "{cached:?}"
-        );
+        if let Some(offer) = versions.by_ref().take(MAX_SEARCHED_VERSION_COUNT).find(has_new_terms) {
+            return assert_eq!(state.terms_version, offer.version, "{cached:?}");
+        }
+        let is_older = versions.next().is_some_and(|older| state.terms_version <= older.version);
+        let logged = self.find_transaction(state.terms_version).map(|logged| &logged.changes[..]);
+        assert!(is_older && matches!(logged, Some([OfferChange::Whole(_)])), "{cached:?}");
     }
 }

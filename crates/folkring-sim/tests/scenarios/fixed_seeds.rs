@@ -8,6 +8,7 @@ const RECOVERY_BRANCHES: &[&str] = &[
     "gateway_proxy_switches",
     "gateway_slow_path_switches",
     "gateway_stale_filtered",
+    "log_server_refilled_bodies",
     "machine_log_rewrites",
     "machine_log_suffixes_dropped",
     "proxy_abandoned_batches",
@@ -22,18 +23,15 @@ const RECOVERY_BRANCHES: &[&str] = &[
     "shard_history_compactions",
     "shard_rebuilds",
     "shard_slots_imported",
+    "simulated_layout_changes",
     "simulated_loops",
     "stream_gap_detected",
     "stream_slow_source_switches",
 ];
 
-fn create_options() -> RunOptions {
-    RunOptions { layout: LayoutKind::Inline, ..RunOptions::default() }
-}
-
 #[test]
 fn fixed_seeds_pass_and_reach_the_recovery_branches() {
-    let summary = run_seeds(0..100, 2, &create_options());
+    let summary = run_seeds(0..100, 2, &RunOptions::default());
     if let Some(failure) = summary.failures.first() {
         panic!("{}\nreplay with: {}", failure.message, failure.format_replay_command());
     }
@@ -45,7 +43,11 @@ fn fixed_seeds_pass_and_reach_the_recovery_branches() {
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..3 {
-        assert_eq!(run_seed(seed, &create_options()), run_seed(seed, &create_options()), "seed {seed}");
+        assert_eq!(
+            run_seed(seed, &RunOptions::default()),
+            run_seed(seed, &RunOptions::default()),
+            "seed {seed}"
+        );
     }
 }
 
@@ -53,7 +55,7 @@ fn a_seed_replays_exactly() {
 #[test]
 fn reference_log_keeps_the_last_transactions_of_a_recovered_log() {
     let included_faults = vec![FaultKind::LostLog, FaultKind::SlotMove, FaultKind::Crash];
-    let options = RunOptions { included_faults, ..create_options() };
+    let options = RunOptions { included_faults, layout: LayoutKind::Inline, ..RunOptions::default() };
     for seed in [91_000_084, 91_000_141] {
         assert!(run_seed(seed, &options)["sequencer_log_generations_started"] > 0);
     }

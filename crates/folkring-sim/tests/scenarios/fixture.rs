@@ -26,6 +26,15 @@ thread_local! {
     }));
 }
 
+/// Gives the fixtures of `scenario` two stripes and two cache partitions.
+pub fn force_wide_layout(scenario: impl FnOnce()) {
+    // With one test thread, later tests run on this thread too, also after a panic.
+    let previous_counts = FORCED_COUNTS.replace(Some([2, 2]));
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(scenario));
+    FORCED_COUNTS.set(previous_counts);
+    result.unwrap_or_else(|payload| std::panic::resume_unwind(payload));
+}
+
 /// Runs `scenario` on three machines with three shards, for several seeds.
 pub fn run_scenario(scenario: impl FnMut(&mut Fixture)) {
     run_configured_scenario(|_| {}, scenario);

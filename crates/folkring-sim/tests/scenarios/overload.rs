@@ -10,6 +10,7 @@ mod saturation;
 mod slow_paths;
 mod stripes;
 mod takeovers;
+mod wide;
 
 use folkring_sim::{CrashKind, MessageFate};
 use folkring_wire::{Message, Role};

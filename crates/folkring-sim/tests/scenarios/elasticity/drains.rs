@@ -106,3 +106,28 @@ fn concurrent_successors_of_a_shard_copy_three_different_replicas() {
         fixture.recover_and_verify();
     }
 }
+
+/// Each zone has two machines, so the leader's is the only host for the replicas of the other one.
+#[test]
+fn leader_hands_over_when_its_machine_must_receive_replicas() {
+    let mut fixture = Fixture::new(SimulationConfig::new(0, 6, 2));
+    let find_neighbour = |fixture: &Fixture| {
+        let (map, leader) = (&fixture.cluster.map, fixture.cluster.find_leader().unwrap());
+        let replica =
+            fixture.get_replicas().into_iter().find(|&replica| map.get_zone(replica) == map.get_zone(leader));
+        replica.map(|replica| fixture.get_machine(replica)).filter(|&id| id != fixture.get_machine(leader))
+    };
+    let machine_id = find_neighbour(&fixture).expect("the first leader's machine has no replica");
+    let leader = fixture.cluster.find_leader().unwrap();
+    fixture.run_for(5 * SECOND);
+    run_command(&mut fixture, AdminCommand::DrainMachine { machine_id });
+    super::run_load_until(&mut fixture, |map| super::has_only_gateway(map, machine_id));
+    assert!(
+        fixture
+            .get_replicas()
+            .iter()
+            .any(|&replica| fixture.get_machine(replica) == fixture.get_machine(leader))
+    );
+    assert_ne!(fixture.cluster.find_leader(), Some(leader));
+    fixture.recover_and_verify();
+}

@@ -70,10 +70,10 @@ impl LoadRun {
     /// A cluster with the production write path of `scale`, few feed gateways, and the delays of one-core machines. Its ids have a time, so the proxies'
     /// caches validate them, and the attempts of a write alternate between two write gateways.
     pub fn start_large_cluster(seed: u64, scale: u64) -> Self {
-        Self::start_planned_cluster(seed, scale, Load::from_scale(scale))
+        Self::start_custom_cluster(seed, scale, |_| {})
     }
 
-    pub fn start_planned_cluster(seed: u64, scale: u64, load: Load) -> Self {
+    pub fn start_custom_cluster(seed: u64, scale: u64, configure: impl Fn(&mut SimulationConfig)) -> Self {
         let machine_count = if scale == 1 { 100 } else { 150 };
         let mut config = SimulationConfig {
             seed,
@@ -84,8 +84,9 @@ impl LoadRun {
         };
         // The least credits are in proportion to the load, which is a tenth or a hundredth of the planned one.
         config.settings.min_in_flight_requests = if scale == 1 { 32 } else { 8 };
-        config.topology.plan.load = Load { feed_count: 30, ..load };
+        config.topology.plan.load = Load { feed_count: 30, ..Load::from_scale(scale) };
         config.settings.batch_interval_us = 5_000;
+        configure(&mut config);
         let mut fixture = Fixture::new(config);
         fixture.gateways = fixture.cluster.map.list_write_gateways();
         fixture.workload.id_time_ms = Some(fixture.cluster.get_true_time());

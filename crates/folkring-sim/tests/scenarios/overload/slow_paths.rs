@@ -2,23 +2,25 @@
 
 use folkring_sim::{MILLISECOND, SECOND};
 use folkring_wire::Role;
-use folkring_wire::map::Load;
 
 use super::load_run::LoadRun;
 use super::takeovers::{PEAK_RATE, pause_machine};
 
 /// At 1.5 times the base load, the writes that pass the stale filter are 70% of the planned requests.
-fn start_run_near_plan(seed: u64) -> LoadRun {
-    let load = Load { requests_per_s: PEAK_RATE as u64 * 1_000 * 10 / 7, ..Load::from_scale(1) };
-    let mut run = LoadRun::start_planned_cluster(seed, 1, load);
+fn start_run_near_plan(seed: u64, is_wide: bool) -> LoadRun {
+    let mut run = LoadRun::start_custom_cluster(seed, 1, |config| {
+        config.topology.plan.load.requests_per_s = PEAK_RATE as u64 * 1_000 * 10 / 7;
+        if is_wide {
+            config.set_wide_layout(2, 2);
+        }
+    });
     run.set_cost(Role::Sequencer, 60);
     run.offer_load(PEAK_RATE, 2_500);
     run
 }
 
 /// Each remaining machine loses `stolen_share` of its time, and its packets are `delay_ms` late.
-fn verify_loss_of_leaders_zone(seed: u64, stolen_share: f64, delay_ms: u64) {
-    let mut run = start_run_near_plan(seed);
+fn verify_loss_of_leaders_zone(mut run: LoadRun, stolen_share: f64, delay_ms: u64) {
     let cluster = &mut run.fixture.cluster;
     let (map, interval) = (cluster.map.clone(), cluster.now..cluster.now + 5 * SECOND);
     let zone = map.get_zone(cluster.find_leader().unwrap());
@@ -38,12 +40,17 @@ fn verify_loss_of_leaders_zone(seed: u64, stolen_share: f64, delay_ms: u64) {
 
 #[test]
 fn loss_of_the_leaders_zone_among_machines_that_stall_causes_no_refusal() {
-    verify_loss_of_leaders_zone(3, 0.3, 3);
+    verify_loss_of_leaders_zone(start_run_near_plan(3, false), 0.3, 3);
 }
 
-/// A latency above 300 ms ends the leases' guarantee, although no role has a queue.
+#[test]
+fn loss_of_the_leaders_zone_among_machines_that_lose_40_percent_causes_no_refusal() {
+    verify_loss_of_leaders_zone(start_run_near_plan(5, false), 0.4, 0);
+}
+
+/// Results that are more than 300 ms late end the leases' guarantee, although no role has a queue.
 #[test]
 #[should_panic(expected = "the gateways refused writes")]
-fn known_issue_loss_of_the_leaders_zone_among_machines_that_lose_40_percent_causes_refusals() {
-    verify_loss_of_leaders_zone(5, 0.4, 0);
+fn known_issue_loss_of_the_leaders_zone_among_machines_that_stall_causes_refusals_on_the_wide_path() {
+    verify_loss_of_leaders_zone(start_run_near_plan(3, true), 0.3, 3);
 }
