@@ -1,7 +1,7 @@
 # Why the loss of the leader's failure domain is expensive
 
 On [100 one-core servers](failover-on-real-machines.md#faults-at-15-times-the-load), four such losses cost gaps of 81, 101, 114 and 1,479 ms, with 12,869, 13,874, 90 and 100,786 refusals. One return cost 19,608.
-The nodes' logs show two bugs, which the `known_issue_` scenarios in `overload/lost_domains.rs` reproduce. Both are open. **No scenario reproduces the refusals**, and each simulated figure is from one seed.
+The nodes' logs show two bugs, which the scenarios in `overload/lost_domains.rs` reproduce. Both are [fixed](#fixes). [The refusals](refusals-after-a-takeover.md) have an entry of their own. The next sections describe the code before the fixes, and each simulated figure is from one seed.
 
 ## A sequencer becomes a voter while it lags
 
@@ -17,7 +17,7 @@ The nodes' logs show two bugs, which the `known_issue_` scenarios in `overload/l
 `list_live_sequencers` calls a learner caught up once it has recovered and holds the last *membership* entry. That entry is the one which added it, 34.5 s earlier. So a learner is promoted when it has copied the log
 up to its own start, and still lacks what was written during the copy. The logs do not state its lag.
 
-`known_issue_sequencer_becomes_a_voter_while_it_lags_by_seconds` drains a follower, and pauses two old voters when it has left the map. The successor's link then carries 12 Mbit/s.
+`learner_replaces_a_live_voter_only_when_it_no_longer_lags` drains a follower, and pauses two old voters when it has left the map. The successor's link then carries 12 Mbit/s.
 
 | Simulated, at 2,000 writes/s | Successor's lag in revisions | Gap |
 |---|---|---|
@@ -42,8 +42,8 @@ so `select_nodes` only evens out the zones. That returns jobs to the nodes from 
 A handover at 7.9 s activated the same proxy for 1 s, and cost no refusal. So the wrong map alone is not sufficient. The three losses without the leader in that run had none either.
 The last row is the weakest evidence: the old leader had just planned to move six write gateways into that zone too, though only to machines that had reported.
 
-- `known_issue_new_leader_activates_a_proxy_that_its_predecessor_found_slow` shows the first two rows' map. Its p99 is 79 ms, without a refusal.
-- `known_issue_new_leader_selects_write_gateways_in_a_lost_zone` shows that six of 18 write gateways move to machines that are still paused. Its clients ignore the new list, so it does not measure the cost.
+- `new_leader_activates_no_proxy_that_its_predecessor_found_slow` shows the first two rows' map. Its p99 is 79 ms, without a refusal.
+- `new_leader_selects_no_write_gateway_in_a_lost_zone` shows that six of 18 write gateways move to machines that are still paused. Its clients ignore the new list, so it does not measure the cost.
 
 **That these maps caused the refusals is an inference** from the table. The refused and slow writes waited in `admission`, and most that were then admitted finished within 20 to 60 ms. So the gateways lacked credits while
 the path behind them was fast. No log records the credits, and we do not know which rule lowered them. The replicas' lag is an untested candidate: machine logs left a slow follower in the same seconds.
@@ -59,11 +59,25 @@ None of these made the simulator refuse a write or lower the credits by more tha
 
 One slow proxy did not reproduce the wrong map, because its spare is in the same zone, and the zones stay even. Both proxies of a zone must be slow.
 
-## Fixes that were tried and are not applied
+## First attempts
 
-Both ran together, and only against these three scenarios, which then met their expectations. They are not applied, because no other scenario has run with them.
+Both ran together, and only against these three scenarios, which then met their expectations. Neither was kept as it was.
 
 1. In `list_live_sequencers`, require a match index of `membership_index.max(self.timers.commit_indexes[0])`, as a handover does. The lag fell from 4,383 to **12** revisions, and the gap from 331 to **56 ms**.
    The same flag selects the voters that remain when two are silent, and decides the status's warning about a restart, so those need checking. A distant learner may never be within three ticks.
 2. In `ControllerRun::plan_map`, skip `assign_jobs` while `machine_delays` is empty and the nodes are unchanged. No job then moved to a slow or lost machine in the 0.5 s that the scenarios observe.
    That covers only the first run, because a silent node counts as impaired only after `health_timeout`. A complete fix should move no job merely to even out the zones until then, and the scenarios should then observe that long.
+
+## Fixes
+
+**A learner replaces a voter that answers only while it does not lag.** It lags if it lacks an entry that committed an election timeout ago. Unlike the first attempt's three ticks, that window is open to any learner that is near enough to
+be a voter at all. It is a flag of its own, so the selection of the remaining voters and the status are unchanged. A lagging learner still replaces a silent or emptied voter at once, because it is better than that.
+
+**The controller took the absence of bad news for health.** A node is now *proven*, *healthy*, *unknown* or *impaired*, and a spare is selected in that order.
+
+- Only an impaired holder gives up its job in an ordinary run.
+- Zones are evened out every 20 s, and only with spares that have been healthy and not slow for 10 s. A new leader has no such record, and neither has a machine that has just returned, so one rule covers all four rows of the table.
+- With the 10 s alone, a zone whose machines returned gradually caused 7 map changes instead of 3. Evening out on a schedule restored that count.
+
+The cost is that a returned zone gets its write gateways back after 10 to 30 s instead of 5. The two scenarios now observe the map for twice `health_timeout`. The number of map changes in a quiet run on real machines, 38 in three minutes
+before, has not been measured again.
