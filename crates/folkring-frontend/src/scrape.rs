@@ -30,8 +30,6 @@ use crate::metrics::{add_metric, create_registry};
 type Series<M> = Family<Vec<(&'static str, String)>, M>;
 type FloatGauge = Gauge<f64, AtomicU64>;
 
-const HALT_HELP: &str = "1 while the market is halted";
-
 #[derive(Clone, Copy, PartialEq)]
 pub enum ScrapeScope {
     Gateway,
@@ -51,9 +49,8 @@ impl Service {
         add_subject_metrics(registry, &statistics?);
         add_metric::<Gauge>(registry, "revision", "Last revision in the feed")
             .set(self.feed.get_last_revision().0 as i64);
-        let map = self.core.view.borrow().map.clone();
-        add_metric::<Gauge>(registry, "market_halted", HALT_HELP).set(map.controls().is_halted.into());
         if caller.can_monitor() {
+            let map = self.core.view.borrow().map.clone();
             add_control_metrics(registry, map.controls());
             let values: Series<Gauge> =
                 add_metric(registry, "gateway_value", "Counters and gauges of the gateway node");
@@ -83,8 +80,6 @@ impl Service {
             if status.controls.is_some() {
                 let (registry, map) =
                     (registry.sub_registry_with_prefix("cluster"), self.core.view.borrow().map.clone());
-                add_metric::<Gauge>(registry, "market_halted", HALT_HELP)
-                    .set(map.controls().is_halted.into());
                 add_control_metrics(registry, map.controls());
             }
             add_machine_metrics(registry, &status.machines);
@@ -199,6 +194,8 @@ fn add_node_metrics(registry: &mut Registry, machines: Vec<v1::MachineStatus>) {
 }
 
 fn add_control_metrics(registry: &mut Registry, controls: &Controls) {
+    add_metric::<Gauge>(registry, "market_halted", "1 while the market is halted")
+        .set(controls.is_halted.into());
     add_metric::<Gauge>(registry, "suspended_members", "Members that are suspended")
         .set(controls.suspended_members.len() as i64);
     add_metric::<FloatGauge>(registry, "quota_open_offers_per_member", "The most open offers of a member")
