@@ -34,3 +34,9 @@ Each cell below is the percentage of the median machine's core that was busy, an
 
 The machines were busy, so the remedy is less work for each. Stripes took the leader's traffic from 35 to 11 MB/s, and the proxies became the limit: the burst of 1.5 times the load exceeds their cores.
 The automatic layout was our wrong guess. Its estimates had the caches at half of their cost, and dropping the stale filter sent them every stale proposal and, once they were saturated, every retry.
+
+## Questions for two more clusters
+
+3. With the recalibrated layout, the cheaper cache and the standing alternatives, what is the highest scale within a p99 of 125 ms, and do partitions now pay at scale 7?
+4. What does the loss of the leader, a log server or a cache cost on the wide path?
+5. Do the standing alternatives take scale 1 to a p99 of 40 ms, and what does the loss of the leader's domain cost now?
