@@ -123,3 +123,18 @@ async fn creates_an_object_only_while_it_is_absent() {
     assert!(store.create_object("restores/1.json", "third".into()).await.unwrap());
     server.stop().await;
 }
+
+/// MinIO refuses a conditional write before it reads the body, and then resets that connection.
+#[tokio::test]
+#[ignore = "needs minio"]
+async fn refused_creation_fails_no_later_request() {
+    let server = Server::start().await;
+    let store = server.open_store("bucket/archive");
+    let contents = Bytes::from("record");
+    assert!(store.create_object("object", contents.clone()).await.unwrap());
+    for _ in 0..300 {
+        assert!(!store.create_object("object", contents.clone()).await.unwrap());
+        store.delete_object("other").await.unwrap();
+    }
+    server.stop().await;
+}

@@ -57,6 +57,9 @@ pub(crate) struct Store {
     /// Detects a hung connection before the cluster discards the log that waits to be written.
     small_objects: Arc<dyn ObjectStore>,
     large_objects: Arc<dyn ObjectStore>,
+    /// Reuses no connection. MinIO resets one after it has refused a conditional write, and the library repeats neither
+    /// such a write nor a deletion that meets the reset.
+    conditional_writes: Arc<dyn ObjectStore>,
 }
 
 impl Store {
@@ -84,8 +87,10 @@ impl Store {
             Ok(Arc::new(PrefixStore::new(builder.with_bucket_name(bucket).build()?, Path::parse(prefix)?)))
         };
         let timeout_key = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+        let pool_key = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
         Ok(Self {
             small_objects: build_store(builder.clone())?,
+            conditional_writes: build_store(builder.clone().with_config(pool_key, "0"))?,
             large_objects: build_store(builder.with_config(timeout_key, LARGE_OBJECT_TIMEOUT))?,
         })
     }
@@ -100,7 +105,7 @@ impl Store {
         }
         ensure!(std::path::Path::new(path).is_dir(), "no such directory");
         let store = Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true));
-        Ok(Self { small_objects: store.clone(), large_objects: store })
+        Ok(Self { small_objects: store.clone(), large_objects: store.clone(), conditional_writes: store })
     }
 
     /// The object appears whole or not at all.
@@ -112,7 +117,7 @@ impl Store {
 
     /// Returns `false` if the object exists. Of concurrent calls for one name, at most one returns `true`.
     pub async fn create_object(&self, name: &str, contents: Bytes) -> Result<bool, StoreError> {
-        match self.small_objects.put_opts(&name.into(), contents.into(), PutMode::Create.into()).await {
+        match self.conditional_writes.put_opts(&name.into(), contents.into(), PutMode::Create.into()).await {
             Ok(_) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             Err(error) => Err(StoreError(error)),
