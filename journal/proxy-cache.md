@@ -32,6 +32,8 @@ hops and the shards' CPU. No single allocation or move of a request had more tha
 
 ## The offer table
 
+[Another table](cache-rows.md) has since replaced this one.
+
 | Layout | Bytes per simple offer | Why not |
 |---|---|---|
 | The shards' `OfferStore` | Over 72 | 4.5 GB |

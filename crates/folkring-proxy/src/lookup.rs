@@ -11,13 +11,10 @@ use folkring_wire::validation::Check;
 use smallvec::SmallVec;
 
 use crate::Proxy;
-use crate::request::{Observation, Request};
+use crate::request::{Observation, Request, prefetch_requests};
 
 /// Requests whose offers are prefetched together.
 pub(crate) const PREFETCH_GROUP_SIZE: usize = 32;
-
-/// While a request of a round is decided, the one at this index of the remaining ones is prefetched.
-const PREFETCHED_REQUEST_INDEX: usize = 3;
 
 /// Added to the node's counters once per group of requests.
 #[derive(Default)]
@@ -126,7 +123,7 @@ impl Proxy {
             let (mut requests, mut answers) =
                 (std::mem::take(&mut round.requests).into_iter(), round.read_answers());
             while let Some(mut request) = requests.next() {
-                requests.as_slice().get(PREFETCHED_REQUEST_INDEX).inspect(|later| later.prefetch_fields());
+                prefetch_requests(requests.as_slice());
                 answers.observe_request(&context.settings, &mut request);
                 let is_behind =
                     |answer: &Observation| !answer.is_missing() && answer.revision < request.min_revision;

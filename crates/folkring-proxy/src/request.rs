@@ -71,6 +71,17 @@ pub(crate) struct RequestState {
 /// Boxed, because it moves through several queues.
 pub(crate) type Request = Box<RequestState>;
 
+/// Call it with the requests that follow the one in progress. After a round trip, none of them is in the CPU's cache.
+#[inline]
+pub(crate) fn prefetch_requests(following: &[Request]) {
+    fn prefetch_values<T>(values: &[T]) {
+        let start = values.as_ptr().cast::<u8>();
+        (0..size_of_val(values)).step_by(64).for_each(|offset| prefetch_address(start.wrapping_add(offset)));
+    }
+    following.get(3).inspect(|request| prefetch_values(std::slice::from_ref::<RequestState>(request)));
+    following.get(1).inspect(|request| prefetch_values(&request.observations));
+}
+
 impl RequestState {
     #[inline]
     pub(crate) fn new(task: Task, reply_to: Option<(Origin, u64)>, deadline: Instant) -> Self {
@@ -93,12 +104,6 @@ impl RequestState {
             observations: Vec::new(),
             positions: SmallVec::new(),
         }
-    }
-
-    #[inline]
-    pub(crate) fn prefetch_fields(&self) {
-        let start = std::ptr::from_ref(self).cast::<u8>();
-        (0..size_of::<Self>()).step_by(64).for_each(|offset| prefetch_address(start.wrapping_add(offset)));
     }
 
     /// Replaces the observations with those that `cache` can give.

@@ -9,7 +9,7 @@ use folkring_wire::task::{Response, Task};
 use folkring_wire::{NodeId, Stage};
 
 use crate::Proxy;
-use crate::request::Request;
+use crate::request::{Request, prefetch_requests};
 
 impl Proxy {
     pub(crate) fn handle_verdicts(&mut self, context: &mut Context, from: NodeId, reply: VerdictBatch) {
@@ -38,7 +38,9 @@ impl Proxy {
         }
         self.responder.update_durability(context, reply.durability);
         let mut verdicts = resolve_verdicts(&batch.candidates, &reply.outcomes);
-        for mut request in batch.writers {
+        let mut writers = batch.writers.into_iter();
+        while let Some(mut request) = writers.next() {
+            prefetch_requests(writers.as_slice());
             request.stage_times = stage_times;
             request
                 .stage_times

@@ -82,8 +82,8 @@ define_settings! {
     certify_timeout_ms: u64 = 1_000 => certify_timeout(from_millis);
     /// When no replica of a shard answers for this long, requests that touch it are refused.
     validation_timeout_ms: u64 = 1_500 => validation_timeout(from_millis);
-    /// The most memory for the offers and ids with which a proxy validates without a shard. A proxy uses less on a
-    /// small or shared machine. 0 disables the cache.
+    /// The most memory for the offers and ids with which a proxy or a cache partition validates without a shard. It uses
+    /// less on a small or shared machine. 0 disables the cache.
     proxy_cache_bytes: u64 = 2_560 << 20;
     /// Offers that one transaction of a cancel-all closes.
     cancel_all_chunk_size: u32 = 256;
