@@ -3,6 +3,9 @@
 //! Leases let the gateways continue during an election, so the proxies then hold up to ten times their credits. A new
 //! leader that received all of that at once would commit nothing until it had certified it. So only a window of these
 //! requests is in progress, and it fills in portions, the oldest requests first. Later ones queue behind them, except for cancels.
+//!
+//! The window grows with each request that completes, so it doubles in each round trip. The path can be several times longer after
+//! the fault than before it. A fixed window then carries less than the load, and the backlog never ends.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,8 +24,10 @@ const PORTIONS_PER_WINDOW: usize = 6;
 pub(crate) struct Backlog {
     /// The gateways' `max_in_flight_requests` and each request's deadline bound it.
     requests: VecDeque<Request>,
-    /// Fixed when the backlog begins, because the backlog's own latency reduces the grants.
-    window_count: usize,
+    /// Set when the backlog begins, because the backlog's own latency reduces the grants.
+    first_window_count: usize,
+    /// The requests that have left the backlog since then.
+    released_count: usize,
     /// What remains of the current portion.
     portion_count: usize,
     portion_pacer: Pacer,
@@ -41,7 +46,8 @@ impl Proxy {
         }
         if self.backlog.is_empty() {
             let credit_count = self.grant.map_or(0, |grant| grant.get_credit_count());
-            self.backlog.window_count = 2 * credit_count.max(context.settings.min_in_flight_requests);
+            self.backlog.first_window_count = 2 * credit_count.max(context.settings.min_in_flight_requests);
+            self.backlog.released_count = 0;
         }
         self.backlog.requests.push_back(request);
     }
@@ -54,18 +60,21 @@ impl Proxy {
             + self.awaiting_log.len()
             + self.partitions.count_requests()
             + self.validator.count_recent_requests(context);
-        let Backlog { window_count, portion_count, portion_pacer, .. } = &mut self.backlog;
+        let Backlog { first_window_count, released_count, portion_count, portion_pacer, .. } =
+            &mut self.backlog;
+        let window_count = *first_window_count + released_count.saturating_sub(active_count);
         if portion_pacer.poll_periodic(
             context,
             context.get_tick_length().clamp(MAX_PORTION_INTERVAL / 5, MAX_PORTION_INTERVAL),
         ) {
             *portion_count = window_count.div_ceil(PORTIONS_PER_WINDOW);
         }
-        let window_count = (active_count + *portion_count).min(*window_count);
+        let window_count = (active_count + *portion_count).min(window_count);
         while let Some(request) = (self.backlog.requests)
             .pop_front_if(|request| active_count < window_count || context.is_due(request.deadline))
         {
             active_count += 1;
+            self.backlog.released_count += 1;
             self.backlog.portion_count = self.backlog.portion_count.saturating_sub(1);
             context.request_poll(context.now);
             self.start_attempt(context, request, false);

@@ -19,8 +19,8 @@ fn start_run_near_plan(seed: u64, is_wide: bool) -> LoadRun {
     run
 }
 
-/// Each remaining machine loses `stolen_share` of its time, and its packets are `delay_ms` late.
-fn verify_loss_of_leaders_zone(mut run: LoadRun, stolen_share: f64, delay_ms: u64) {
+/// Each remaining machine loses `stolen_share` of its time, and its packets are `delay_ms` late, after the leader's zone has failed.
+fn count_refusals(mut run: LoadRun, stolen_share: f64, delay_ms: u64) -> u64 {
     let cluster = &mut run.fixture.cluster;
     let (map, interval) = (cluster.map.clone(), cluster.now..cluster.now + 5 * SECOND);
     let zone = map.get_zone(cluster.find_leader().unwrap());
@@ -35,7 +35,11 @@ fn verify_loss_of_leaders_zone(mut run: LoadRun, stolen_share: f64, delay_ms: u6
     run.fixture.gateways.retain(|&gateway| map.get_zone(gateway) != zone);
     run.offer_load(PEAK_RATE, 3_500);
     run.print_timeline(&format!("stolen_share {stolen_share}, delay_ms {delay_ms}"));
-    assert_eq!(run.get_counter("gateway_overload_refusals"), 0, "the gateways refused writes");
+    run.get_counter("gateway_overload_refusals")
+}
+
+fn verify_loss_of_leaders_zone(run: LoadRun, stolen_share: f64, delay_ms: u64) {
+    assert_eq!(count_refusals(run, stolen_share, delay_ms), 0, "the gateways refused writes");
 }
 
 #[test]
@@ -48,9 +52,16 @@ fn loss_of_the_leaders_zone_among_machines_that_lose_40_percent_causes_no_refusa
     verify_loss_of_leaders_zone(start_run_near_plan(5, false), 0.4, 0);
 }
 
+/// Each run has 21,000 writes. With a fixed window for the proxies' backlog, the two had 51,000 refusals.
+#[test]
+fn backlog_ends_although_the_wide_path_has_become_five_times_longer() {
+    let refusal_counts = [3, 6].map(|seed| count_refusals(start_run_near_plan(seed, true), 0.3, 3));
+    assert!(refusal_counts.iter().sum::<u64>() < 3_000, "{refusal_counts:?}");
+}
+
 /// Results that are more than 300 ms late end the leases' guarantee, although no role has a queue.
 #[test]
 #[should_panic(expected = "the gateways refused writes")]
 fn known_issue_loss_of_the_leaders_zone_among_machines_that_stall_causes_refusals_on_the_wide_path() {
-    verify_loss_of_leaders_zone(start_run_near_plan(3, true), 0.3, 3);
+    (3..15).for_each(|seed| verify_loss_of_leaders_zone(start_run_near_plan(seed, true), 0.3, 3));
 }
