@@ -13,7 +13,7 @@ cluster that was created small, or by an earlier release, must gain them without
 | A consumer's `log_sources` are the three servers of one stripe, and it derives the others. | A new `LogSource` | Health reports, keepalives and replacements then work unchanged, and a log server could be a plain relay until its crate existed. |
 | The wide links are a pass over the inline ones: whoever would subscribe to a sequencer or a storage relay becomes a consumer. | A second tree builder | Switching one zone at a time is then a condition in that pass (`striped_zone_count`). |
 | Links follow the parts that are *in use*, and counts the planned ones. No relay is removed in between. | One set of counts | The storage relays would vanish at the first step, and the followers would cut every slice until the last. |
-| Two copies of a partition | Three | A proxy asks two, and a third costs every log server another subscriber. After the loss of a zone, two thirds of the partitions have one copy, which is a [known weakness](#what-is-open). |
+| Two copies of a partition | Three | A third costs every log server another subscriber. After the loss of a zone, two thirds of the partitions have one copy. |
 
 ## Removing a stripe
 
@@ -46,6 +46,8 @@ The first column evaluates the first constants with the measured tick. The new l
 
 **Wrong guess:** that partitions relieve the proxies. At scale 7 the model needs about 12 machines either way, for proxies with their own caches or for proxies and partitions together. Following the log is only a sixth of a proxy's work.
 
+Proxies now ask only one copy, so a cache is sized for all lookups without a burst, or for its half with one.
+
 The higher cost gave a forced inline layout 21 proxies at scale 10, and the simulator's budget test found 4,284 messages/s at the leader. So without stripes, the proxies' packets may take only half of the leader's budget.
 
 ## Following the load
@@ -73,14 +75,14 @@ The least occupied machine is often one that has only a sequencer, so a rebuild 
 | Simulated widening, narrowing and replacement, each interrupted by a power loss | 12 seeds each |
 | Real processes: `set-layout`, a drain, a backup and a restore to another width | Ten runs of ten pass. |
 | `tools.check_upgrade` from `af3ef0f` | The upgraded cluster widens. It showed that the old command line could not decode the new map, which now has a file of its own. |
-| Random seeds, half of them wide | At `8140d27`, none of 459 failed. The first 300, before the hints were ready, had found a cache without memory that was never healthy, and two broken assertions of the leader. |
+| Random seeds, half of them wide | At `8140d27`, none of 459 failed, and at `2ee67b05` none of 1,567. The first 300, before the hints were ready, had found a cache without memory that was never healthy, and two broken assertions of the leader. |
 
 ## What is open
 
-- **No count has been measured with the new constants,** and those above scale 10 are extrapolated. Without the filter, proxies and partitions multiply each other's packets: the model asks for 87 proxies and 25 partitions at scale 20.
+- **No count has been measured with the new constants,** and those above scale 10 are extrapolated. Without the filter, proxies and partitions multiply each other's packets: the model asks for 57 proxies and 18 partitions at scale 20.
   With it, following the log takes five sixths of a write gateway's budget. A filter that needs only a part of the log would avoid both.
 - The feed tree has a fan-out of two from scale 10 on, so relays take a fifth of the machines.
 - With two stripes and two partitions, 36 of the 43 overload scenarios passed at `8140d27`. One failure was a proxy that never left a paused carrier, which is fixed. Two limits assume the inline round trips, two scenarios no longer
   create their precondition, and overloaded proxies commit 5,822 writes/s against a limit of 5,850.
-- The seventh is the loss of the leader's zone while all other machines lose 30% of their time. Inline refuses nothing, stripes alone 441 writes, partitions alone 7,144, and both 47,748. It is a `known_issue_` scenario in `overload/slow_paths.rs`.
+- The seventh is the loss of the leader's zone while all other machines lose 30% of their time. It showed [a backlog that never ended](bugs/endless-backlog.md). Three of eight seeds still refuse up to 463 writes, where inline refuses none.
 - On a later commit, the credits also delayed 8 of the 18,000 writes of a burst during an election, where the scenario allows none. Its p99 was 77 ms, against 79 inline.

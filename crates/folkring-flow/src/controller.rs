@@ -142,7 +142,7 @@ impl CreditController {
 
     /// Whether more writes pass the gateways' filters than the cluster is planned to receive.
     pub fn exceeds_plan(&self, context: &Context) -> bool {
-        self.estimate.peak_weight_per_s > context.map().layout().plan.load.requests_per_s as f64
+        self.estimate.peak_weight_per_s > context.map().get_expected_load().requests_per_s as f64
     }
 
     /// `load_percent` is that of the busiest role.
@@ -290,7 +290,7 @@ impl CreditController {
         }
         // Stalls and a load that starts make credits scarce too, and a lower rate shortens neither. So a planned load keeps the
         // rate for which the busiest role has capacity.
-        let planned_weight_per_s = (context.map().layout().plan.load.requests_per_s as f64)
+        let planned_weight_per_s = (context.map().get_expected_load().requests_per_s as f64)
             .min(self.last_congestion.map_or(SPARE_RATE_FACTOR * peak_weight_per_s, |(_, rate)| rate))
             .min(LIMITED_RATE_FACTOR * mean_weight_per_s * 100.0 / f64::from(load_percent.max(1)));
         let rate_factor = if limited_duration.is_some() { LIMITED_RATE_FACTOR } else { SPARE_RATE_FACTOR };

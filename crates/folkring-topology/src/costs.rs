@@ -194,8 +194,8 @@ impl Costs {
                 divided + self.compute_data_work(CANDIDATE_MEGABYTES_PER_S, 0.0) * (REPLICA_COUNT - 1) as f64;
         }
         if partition_count > 0 {
-            repeated = repeated + self.compute_tick_work(2 * CACHE_COPY_COUNT * partition_count);
-            divided = divided + self.compute_lookup_work(0.0) * CACHE_COPY_COUNT as f64;
+            repeated = repeated + self.compute_tick_work(2 * partition_count);
+            divided = divided + self.compute_lookup_work(0.0);
         } else {
             repeated = repeated + self.compute_stream_work(CACHE_MEGABYTES_PER_S, FOLLOWING_LOAD);
         }
@@ -210,14 +210,16 @@ impl Costs {
         }
     }
 
-    /// One copy of all partitions. Every proxy asks each of them once per tick.
+    /// One copy of all partitions, which every proxy asks once per tick while the other copy is down. The reserve covers that or a burst.
     pub fn build_cache(&self, proxy_count: usize) -> Job {
         let partition_count = self.width.partition_count.max(1);
         let overlap = compute_slice_share(partition_count) * partition_count as f64;
         Job {
-            repeated: self.compute_tick_work(2 + 2 * proxy_count) + self.compute_merge_work(),
+            repeated: self.compute_tick_work(2)
+                + self.compute_tick_work(2 * proxy_count) * (1.0 / PEAK_FACTOR)
+                + self.compute_merge_work(),
             divided: self.compute_data_work(CACHE_MEGABYTES_PER_S * overlap, FOLLOWING_LOAD)
-                + self.compute_lookup_work(LOOKUP_LOAD),
+                + self.compute_lookup_work(LOOKUP_LOAD) * (1.0 / PEAK_FACTOR),
         }
     }
 

@@ -26,7 +26,7 @@ const CACHE_BYTES_PER_OFFER: f64 = 36.0;
 const CACHE_BYTES_PER_WANT: f64 = 8.0;
 /// Caches take at most one in this many of the cluster's cores.
 const CORES_PER_CACHE: usize = 4;
-/// A proxy asks both copies of a partition, and they are in different zones.
+/// They are in different zones. A proxy asks one, and the other if that is late.
 pub const CACHE_COPY_COUNT: usize = 2;
 
 // The work at scale 1, from which `costs` derives the counts. Loads are in cores.
@@ -34,7 +34,7 @@ pub const CACHE_COPY_COUNT: usize = 2;
 pub(crate) const CANDIDATE_MEGABYTES_PER_S: f64 = 2.4;
 /// Extracting the keys of those bodies, and building and slicing their transactions.
 pub(crate) const LOG_SERVER_LOAD: f64 = 0.04;
-/// The lookups that one copy of the partitions receives, with its replies.
+/// The lookups, with their replies.
 pub(crate) const LOOKUP_MEGABYTES_PER_S: f64 = 3.0;
 /// Answering those lookups.
 pub(crate) const LOOKUP_LOAD: f64 = 0.05;
