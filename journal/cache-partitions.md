@@ -74,7 +74,7 @@ Each proxy also sends a body to three log servers per tick. So sharing saves 200
 
 ## Guards
 
-Each was removed in turn, and the named scenario of `validation/partitions.rs` or `validation/write_gateways.rs` failed. That was before the change to one copy.
+Each was removed in turn, and the named scenario of `validation/partitions.rs` or `validation/write_gateways.rs` failed.
 
 | Guard | Scenario |
 |---|---|

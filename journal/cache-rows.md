@@ -26,7 +26,8 @@ The host took more than a core in one run of each, and those are the high values
 | 6 million offers of 16 wants, MB in the cache | | 925 |
 | 64 wants | | 5.2 of 6 million fit the default budget |
 
-**Sixteen wants still exceed the workload's memory limit on three machines.** At scale 1 a machine had 4,243 MiB against 3,000. Its eight replicas took about 2,800 and the proxy 1,113, so no cache can close the gap.
+**Sixteen wants still exceed the workload's memory limit on three machines.** At scale 1 a machine had 4,322 MiB against 3,000, and every other criterion passed. Its eight replicas took up to 371 each and the proxy 1,015, so no cache can close the gap.
+A replica grows by about 430 bytes per such offer, twice its record; we did not find out why. An earlier run, while the host's load average was about 100, had 4,243 MiB and did not keep up.
 That needs more storage groups, or replicas that store wants in fewer bytes. We did not compress them, because the generator's wants are nearly equal and would flatter any scheme.
 
 ## Options

@@ -160,3 +160,14 @@ fn version_far_after_the_post_widens_the_row() {
     assert_eq!((state.version, state.status, &terms[..10]), (revision, OfferStatus::Cancelled, &[1; 10][..]));
     assert!(read_offer(&table, offer_ids[1]).unwrap().0.is_open());
 }
+
+/// An evicted row keeps its hash, and a write through the hint would damage the rows that now share its bytes.
+#[test]
+fn hint_from_before_an_eviction_is_not_used() {
+    let mut table = OfferTable::new(1 << 20);
+    let offer_id = (0..10).map(|number| insert_post(&mut table, number, 10)).last().unwrap();
+    let hint = table.locate_offers([offer_id].into_iter(), 0).iter().next().unwrap();
+    assert!(table.get_offer(offer_id, hint).is_some());
+    table.evict_page(0);
+    assert!(table.get_offer(offer_id, hint).is_none());
+}
