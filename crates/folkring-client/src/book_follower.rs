@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use folkring_api::columns::{Decoder, decode_changes};
 use folkring_api::v1::{self, Reason};
-use folkring_book::{OfferChange, Revision, SLOT_COUNT};
+use folkring_book::{OfferChange, Revision};
 use futures::TryStreamExt;
 use tokio::sync::{mpsc, watch};
 
@@ -23,8 +23,6 @@ const MAX_BUFFERED_FEED_BYTES: usize = 256 << 20;
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause before a download with a token that was denied, and may have been replaced since.
 const DENIAL_BACKOFF: Duration = Duration::from_secs(1);
-/// Limits the estimate of the book's size from its first parts, which may hold one large member.
-const MAX_RESERVE_FACTOR: usize = 16;
 
 pub enum BookUpdate {
     /// Replaces the replica. Always the first update.
@@ -88,12 +86,14 @@ impl Client {
             book.advance_revision(Revision(chunk.revision));
             insert_offers(book, &chunk)
         };
-        self.download_snapshot(request, BookReplica::default, add_chunk).await
+        let mut book = self.download_snapshot(request, BookReplica::default, add_chunk).await?;
+        book.finish_refresh(book.revision());
+        Ok(book)
     }
 }
 
 pub(crate) fn insert_offers(book: &mut BookReplica, chunk: &v1::SnapshotChunk) -> Result<()> {
-    Ok(Decoder::default().visit_offers(&chunk.columns, |offer| _ = book.insert_offer(&offer))?)
+    Ok(Decoder::default().visit_offers(&chunk.columns, |offer| book.insert_snapshot_offer(&offer))?)
 }
 
 /// Refreshes `book` and gives it the revision of the oldest part. Returns the revision of the newest.
@@ -104,12 +104,8 @@ async fn download_book(
 ) -> Result<Revision> {
     let mut parts = client.download_parts_across_revisions(request);
     let (mut min_revision, mut max_revision) = (u64::MAX, 0);
-    let (mut offer_count, mut slot_count) = (0, 0);
     book.begin_refresh();
     while let Some(chunks) = parts.try_next().await? {
-        offer_count += chunks.iter().map(|chunk| chunk.offer_count as usize).sum::<usize>();
-        slot_count += chunks.last().map_or(0, |chunk| chunk.completed_slot_count as usize);
-        book.reserve_offers(offer_count * (SLOT_COUNT / slot_count.max(1)).min(MAX_RESERVE_FACTOR));
         for chunk in chunks {
             insert_offers(book, &chunk)?;
             (min_revision, max_revision) =

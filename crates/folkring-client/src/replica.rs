@@ -229,20 +229,41 @@ impl BookReplica {
         Some(index)
     }
 
-    /// Avoids rehashing while the replica grows to `offer_count`.
-    pub(crate) fn reserve_offers(&mut self, offer_count: usize) {
-        let hash_index = |index: &OfferIndex| FxBuildHasher.hash_one(self.offers[*index as usize].offer_id);
-        self.by_id.reserve(offer_count.saturating_sub(self.by_id.len()), hash_index);
+    /// Whether no offer has been indexed yet. Any offers that `offers` holds are then from an unfinished first snapshot.
+    fn is_unindexed(&self) -> bool {
+        self.by_id.is_empty() && self.free_indexes.is_empty()
+    }
+
+    /// The replica must not be queried until [`Self::finish_refresh`]. The offers of a first snapshot are indexed there, in a
+    /// loop whose cache misses overlap, and without rehashing.
+    pub(crate) fn insert_snapshot_offer(&mut self, offer: &Offer) {
+        if !self.is_unindexed() {
+            self.insert_offer(offer);
+        } else if let Some(entry) = ReplicaOffer::new(offer) {
+            self.offers.push(entry);
+            self.mark_changed(self.index_limit() - 1);
+        }
     }
 
     /// Prepares for another snapshot, whose offers replace the present ones without a second copy of the book.
     pub(crate) fn begin_refresh(&mut self) {
+        if self.is_unindexed() {
+            *self = Self::default();
+        }
         self.revision = Revision(0);
         self.offers.iter_mut().for_each(|offer| offer.is_unconfirmed = offer.is_open);
     }
 
     /// Removes the offers that were not inserted again since [`Self::begin_refresh`].
     pub(crate) fn finish_refresh(&mut self, revision: Revision) {
+        if self.is_unindexed() {
+            let hash_index =
+                |index: &OfferIndex| FxBuildHasher.hash_one(self.offers[*index as usize].offer_id);
+            self.by_id.reserve(self.offers.len(), hash_index);
+            for index in 0..self.offers.len() as OfferIndex {
+                self.by_id.insert_unique(hash_index(&index), index, hash_index);
+            }
+        }
         for index in 0..self.offers.len() {
             if std::mem::take(&mut self.offers[index].is_unconfirmed) {
                 self.remove_offer(self.offers[index].offer_id);
@@ -357,6 +378,22 @@ mod tests {
         let changed_ids = Vec::from_iter(std::iter::from_fn(|| Some(book.pop_changed_offer()?.offer_id.0)));
         assert_eq!((changed_ids, book.revision()), (vec![5, 3, 2], Revision(6)));
         assert_eq!((book.len(), book.list_offers_wanting(Good(6)).count(), book.index_limit()), (4, 3, 5));
+    }
+
+    #[test]
+    fn first_snapshot_is_indexed_and_keeps_nothing_of_an_abandoned_one() {
+        let mut book = BookReplica::default();
+        assert_eq!(book.list_given_goods().count(), 0);
+        for offer_ids in [[1, 2], [2, 3]] {
+            book.begin_refresh();
+            for change in offer_ids.map(|offer_id| build_change(offer_id, 1, &[5])) {
+                let OfferChange::Whole(offer) = change else { unreachable!() };
+                book.insert_snapshot_offer(&offer);
+            }
+        }
+        book.finish_refresh(Revision(1));
+        assert_eq!([1, 2, 3].map(|offer_id| book.find_index(OfferId(offer_id))), [None, Some(0), Some(1)]);
+        assert_eq!(book.list_offers_wanting(Good(5)).count(), 2);
     }
 
     #[test]

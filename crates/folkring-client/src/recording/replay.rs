@@ -34,7 +34,7 @@ impl RecordedBook {
                 .read_message()?
                 .ok_or_else(|| create_error(path, "the file ends within its snapshot"))?;
             if chunk.offer_count == 0 {
-                book.advance_revision(Revision(chunk.revision));
+                book.finish_refresh(Revision(chunk.revision));
                 break;
             }
             insert_offers(&mut book, &chunk)?;
