@@ -12,7 +12,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
 use crate::live_solver::{LiveSolver, MAX_ROUND_DURATION, REJECTION_BACKOFF, create_thread_pool};
-use crate::{LoopOutcome, MIN_ROUND_DURATION, RoundResult, Solver, StopCondition};
+use crate::{LoopOutcome, RoundResult, Solver, StopCondition};
 
 /// A call searches at least this long unless its batch is full, so that a caller that waits for the results of each
 /// batch spends most of its time searching.
@@ -163,9 +163,10 @@ impl FinderState {
         loop {
             let (round_started_at, earlier_count, updates) =
                 (Instant::now(), self.loops.len(), &self.updates);
+            let min_duration = self.live.solver.compute_min_round_duration();
             let result = self.live.solver.search_loops(|loop_count| {
                 earlier_count + loop_count >= max_count
-                    || round_started_at.elapsed() >= MIN_ROUND_DURATION
+                    || round_started_at.elapsed() >= min_duration
                         && (is_complete(earlier_count + loop_count) || !updates.is_empty())
             });
             self.is_idle = matches!(result, RoundResult::Idle);

@@ -14,7 +14,7 @@ use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
 use crate::live_solver::{LiveSolver, MAX_ROUND_DURATION, REJECTION_BACKOFF, create_thread_pool};
-use crate::{LoopOutcome, MIN_ROUND_DURATION, RoundResult};
+use crate::{LoopOutcome, RoundResult};
 
 pub(crate) const MAX_PENDING_PROPOSAL_COUNT: usize = 1024;
 
@@ -211,11 +211,12 @@ impl Runner {
     /// Runs one round of searches and proposes its loops. Returns whether the solver is idle.
     fn search_loops(&mut self, has_update: impl Fn() -> bool + Sync) -> bool {
         let (started_at, max_loop_count) = (Instant::now(), self.count_free_proposals());
+        let min_duration = self.live.solver.compute_min_round_duration();
         let should_stop = |loop_count| {
             let elapsed = started_at.elapsed();
             loop_count >= max_loop_count
                 || elapsed >= MAX_ROUND_DURATION
-                || (elapsed >= MIN_ROUND_DURATION && (loop_count > 0 || has_update()))
+                || (elapsed >= min_duration && (loop_count > 0 || has_update()))
         };
         let RoundResult::Loops(loops) = self.live.solver.search_loops(should_stop) else { return true };
         self.report.unknown_count += loops.len() as u64;

@@ -52,8 +52,8 @@ impl Seeds {
         self.recent[source as usize].pop_back().expect("the selected source has a seed")
     }
 
-    pub fn has_recent(&self) -> bool {
-        self.recent.iter().any(|queue| !queue.is_empty())
+    pub fn count_recent(&self) -> usize {
+        self.recent.iter().map(VecDeque::len).sum()
     }
 
     /// The scan runs only beside the sweep, so that it does not keep the solver from being idle. A source without seeds saves

@@ -3,10 +3,13 @@
 //! Posts and edits create loops, so they are searched first, newest first, with a narrow beam. A [scan](crate::scan) finds
 //! what that misses. The remaining time goes to sweeps over all offers, which widen until an exhaustive one finds nothing.
 
+use std::time::Duration;
+
 use folkring_book::{Leg, OfferChange, OfferId, OfferStatus, Revision};
 use folkring_client::replica::{BookReplica, OfferIndex};
 use rustc_hash::FxHashSet;
 
+use crate::MIN_ROUND_DURATION;
 use crate::graph::Graph;
 use crate::reservations::Reservations;
 use crate::round::Round;
@@ -14,6 +17,8 @@ use crate::scan::Scan;
 use crate::seeds::Seeds;
 use crate::sweep::Sweep;
 
+const ROUND_DURATION_PER_SEED: Duration = Duration::from_micros(10);
+const MAX_BACKLOG_ROUND_DURATION: Duration = Duration::from_millis(20);
 const MIN_INSERTIONS_PER_REBUILD: usize = 256;
 
 pub enum RoundResult {
@@ -197,10 +202,17 @@ impl Solver {
         }
     }
 
+    /// How long the next round should last although it has a loop or the feed has a frame. On a busy machine, the other threads
+    /// wake up too late to take part in a short round. So a solver that is behind prefers throughput to latency.
+    pub(crate) fn compute_min_round_duration(&self) -> Duration {
+        (ROUND_DURATION_PER_SEED * self.seeds.count_recent() as u32)
+            .clamp(MIN_ROUND_DURATION, MAX_BACKLOG_ROUND_DURATION)
+    }
+
     /// Runs one round of searches. Before each search, `should_stop` receives the number of loops found so far.
     /// The round may also end earlier.
     pub fn search_loops(&mut self, should_stop: impl Fn(usize) -> bool + Sync) -> RoundResult {
-        if !self.seeds.has_recent() && !self.seeds.sweep.prepare_pass() {
+        if self.seeds.count_recent() == 0 && !self.seeds.sweep.prepare_pass() {
             return RoundResult::Idle;
         }
         if self.seeds.sweep.take_level_change() {
