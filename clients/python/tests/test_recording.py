@@ -92,6 +92,6 @@ def test_recorder_stops_at_a_signal_and_never_overwrites_a_file(client: Client) 
 def test_example_solver_finds_the_same_loop_on_a_recording_and_live(client: Client) -> None:
     client.write_batch(build_ring(5))
     run_command("watch", "--record", "market", "--duration-s", 0)
-    command = [sys.executable, Path(__file__).parents[1] / "examples/array_solver.py"]
+    command = [sys.executable, str(Path(__file__).parents[1] / "examples/array_solver.py")]
     assert b"Found 1 loops" in subprocess.check_output([*command, "--recording", "market"], timeout=120)
     assert b"Cleared 1 of 1 loops" in subprocess.check_output([*command, "--duration-s", "0"], timeout=120)
