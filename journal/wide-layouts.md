@@ -62,6 +62,7 @@ After the load tripled, nothing changed for 227 s, because the plan follows thre
 
 A full shard gave up a quarter of its slots per round, and a round takes a `rebalance_interval` and a retention. If the disk stays full, the last of 512 slots leaves after about 20 rounds. Moving everything at once would fill
 destinations of the same size instead. So shards that refuse writes now give up the share of their data that fits half of the destinations' free space, and new shards take it in their first move.
+On a local cluster with 100,000 offers and the default intervals, the last slot had left the full disks 67 s after `add-machines`. It used to take 23 minutes.
 
 ## The leader's machine
 
@@ -75,7 +76,8 @@ The least occupied machine is often one that has only a sequencer, so a rebuild 
 | Simulated widening, narrowing and replacement, each interrupted by a power loss | 12 seeds each |
 | Real processes: `set-layout`, a drain, a backup and a restore to another width | Ten runs of ten pass. |
 | `tools.check_upgrade` from `af3ef0f` | The upgraded cluster widens. It showed that the old command line could not decode the new map, which now has a file of its own. |
-| Random seeds, half of them wide | At `8140d27`, none of 459 failed, and at `2ee67b05` none of 1,567. The first 300, before the hints were ready, had found a cache without memory that was never healthy, and two broken assertions of the leader. |
+| `wide-faults.toml` at scale 0.02 on 30 local machines, with two stripes and two partitions | No violation. The host was busy, so the run is invalid for latency. |
+| Random seeds, half of them wide | At `8140d27`, none of 459 failed, at `2ee67b05` none of 1,567, and at `d54e570e` none of 961 with only changes of the layout, machines and slots, lost logs and disks, crashes and partitions. The first 300, before the hints were ready, had found a cache without memory that was never healthy, and two broken assertions of the leader. |
 
 ## What is open
 
