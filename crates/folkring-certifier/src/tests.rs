@@ -366,3 +366,9 @@ fn cancel_does_not_lose_against_a_busy_offer_with_the_same_tag() {
     let patch = fixture.commit_candidate(&encode_cancel(4, 1, start));
     assert!(matches!(patch, Patch::Offer { state, .. } if state.filled_quantity == 1), "{patch:?}");
 }
+
+#[test]
+fn validation_beyond_the_log_is_repeated() {
+    let candidate = encode_cancel(1, 150, Revision(200));
+    assert_eq!(Fixture::new(1_024).certify_candidate(&candidate), build_revalidate(100));
+}

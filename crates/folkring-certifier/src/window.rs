@@ -106,7 +106,7 @@ impl Window {
         }
     }
 
-    /// Fails if `validated_at` precedes the window.
+    /// Fails if `validated_at` precedes the window, or follows the start of the batch and so belongs to another leader's log.
     #[inline(always)]
     pub fn find_mark(&mut self, validated_at: Revision) -> Result<Mark, Evicted> {
         match self.found_marks.iter().find(|(revision, _)| *revision == validated_at) {
@@ -119,6 +119,9 @@ impl Window {
     fn search_marks(&mut self, validated_at: Revision) -> Result<Mark, Evicted> {
         let count = self.marks.partition_point(|mark| mark.revision <= validated_at);
         let mark = self.marks[count.checked_sub(1).ok_or(Evicted)?];
+        if count == self.marks.len() && mark.revision < validated_at {
+            return Err(Evicted);
+        }
         self.found_marks.truncate(MAX_FOUND_MARK_COUNT - 1);
         self.found_marks.push((validated_at, mark));
         Ok(mark)
