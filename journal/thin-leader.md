@@ -44,6 +44,37 @@ These are three alternating runs of `certifier_benchmark` at `7b8e951f` and `887
 
 B1 and B2 landed together, so their times were not measured apart. A log server needs 118 ns per candidate for the keys, and 185 for the transactions.
 
+## The whole process
+
+`folkring-role-driver` loaded one sequencer of the 500-server layout for scale 20, over loopback with TLS. The figures are the CPU time of its process, from single runs of 8 s on a
+32-core machine with a load average of 40 to 110.
+
+| Target | Transactions/s of 680,000 | Candidates/s | Bytes each | Log, MB/s | Validated again | Share of one core |
+|---|---|---|---|---|---|---|
+| Leader with 14 stripes, before huge pages | 583,000 | 658,000 | 21.8 | 0.7 | 0.2% | 32% |
+| Leader with 14 stripes | 640,000 | 719,000 | 21.7 | 0.9 | 0.5% | **29%** |
+| Follower with 14 stripes | 656,000 | | | 0.8 | | **4%** |
+| Inline leader | 368,000 | 417,000 | 69.1 | 23.7 | 0.5% | 27% |
+
+**The driver was saturated in every run.** About half of its timed requests failed, so these runs say nothing about latency, and the leader had fewer and larger messages than in a healthy
+cluster. A small server also pays more per packet: on 100 real ones at scale 7, with two stripes, the leader's machine was 39% busy against 65% inline. So half a core at scale 20 is met here, and is
+not shown for those servers.
+
+In a profile at scale 15, the certifier had 35% of the samples, which is about 180 ns per candidate, and the kernel 26%. **The aim of 100 ns is missed:** keys take 120 ns with a small window and no
+conflicts, and 170 at scale 20 with 24% losers. A candidate reads about 4 random cache lines on average, and loading them is about half of that time. `SAME_TERMS` took 409 ns before huge pages, against 619 for the previous
+inline certifier and 692 for the new one, in single runs on the busy machine.
+
+### Scale 1
+
+`single_machine.py scale-1` alternated between `7b8e951f` and `8870bdbc`. The host stole up to 5.6 cores, so the latencies are inconclusive, and the last run is worse than its steal explains.
+
+| | Before | After |
+|---|---|---|
+| Cores stolen | 0.34, 1.17, 3.52 | 0.05, 5.61, 1.17 |
+| p50, ms | 3.3, 3.3, 8.6 | 2.9, 13.2, 4.9 |
+| p99 of cleared loops, ms | 8.1, 11.6, 22.1 | 5.2, 30.3 (invalid: the generator was late), 37.4 |
+| CPU seconds per million requests | 113, 110, 101 | 114, 93, 107 |
+
 ## Where it differs from the design
 
 | Design | Built | Reason |
@@ -74,4 +105,6 @@ Adoptions have only unit tests, and the guard against a sequence number that has
 ## Wrong guesses
 
 - **That huge pages gain nothing.** The prototype found no gain with tables of 6 MiB. With 18 MiB they save a quarter, because more than half of the time for keys is spent loading the sets.
+- **That the positions of a batch make a check of its revisions unnecessary.** They do for a proxy. But the role driver's candidates name uncommitted revisions, and after an election they stopped the new
+  leader at an assertion. The window now also returns a validation that is beyond the log.
 - **That a batch can be forgotten after the proxy's timeout.** A scenario holds a batch for ten seconds, and then expects it to commit. Dropping it is safe, but the leader now keeps the last 32 of each proxy regardless of age.
