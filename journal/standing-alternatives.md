@@ -72,6 +72,35 @@ On 60 machines with two stripes and a quiet p99 of 31 ms, one log server was slo
 
 The carrier behind a limited link takes a second too long. We think that it keeps answering, ever later, so that it is never late and only the periodic probes show it.
 
+## With real processes
+
+Commits 8140d27 and c4ce9e5 ran alternately, three times each, as release builds on an otherwise idle host with 32 cores. The load is that of `fault-matrix.toml` on 30 local machines, with seven faults of 3 s
+in 46 s. Cells give the p99 in ms of the worst second during the fault, in each run. The median second had 9 to 10 ms. No attempt was refused around a fault, and no history had a violation.
+
+| Fault | Before | After |
+|---|---|---|
+| The busiest proxy is paused | 39, 41, 41 | 12, 11, 12 |
+| It sends 60 ms late | 129, 129, 130 | 11, 10, 13 |
+| The busiest gateway is paused | 43, 81, 18 | 14, 18, 15 |
+| It sends 60 ms late | 127, 127, 127 | 30, 28, 13 |
+| A failure domain is paused | 227, 247, 257 | 35, 26, 28 |
+| Its return | 59, 32, 54 | 38, 43, 49 |
+| A failure domain is cut off | 10, 11, 14 | 11, 13, 13 |
+| The leader is paused | 54, 45, 43 | 47, 49, 46 |
+| Gateway switches of 332 clients in the whole run | 761, 339, 343 | 348, 346, 361 |
+
+These runs have all hops' changes together. We did not attribute the switches to the faults; the clients of one domain need about 220 to leave and return.
+
+The case `scale-1` of `benchmarks/single_machine.py` ran in the same turns. It costs 2% more CPU time, most of it on the gateways, which fits the probes. The new build's p99 was higher in each pair, but so was the time
+that the host withheld, so three pairs neither show nor exclude a loss of a few percent.
+
+| Scale 1 | Before | After |
+|---|---|---|
+| p50 | 2.98, 2.88, 3.29 | 3.04, 2.99, 3.58 |
+| p99 | 5.28, 4.89, 5.86 | 5.31, 5.28, 7.10 |
+| Stolen cores | 0.08, 0.04, 0.15 | 0.09, 0.06, 0.31 |
+| CPU seconds per million requests | 113, 112, 113 | 115, 114, 116 |
+
 ## Leaving a saturated gateway
 
 The probes see a queue much sooner than the old trials did, and the first version failed `many_clients.rs` for that reason. There, a quarter of 16 gateways are slow for 3 s, and their clients overload the others.
