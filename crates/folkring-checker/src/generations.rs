@@ -11,7 +11,7 @@ use crate::event::{Attempt, Operation, Outcome, Read, Status};
 use crate::history::Location;
 use crate::replay::ReplayInput;
 use crate::report::{Report, ViolationKind};
-use crate::requests::{UnresolvedWrite, is_cancel_all, list_affected_offer_ids};
+use crate::requests::{UnresolvedWrite, list_affected_offer_ids};
 
 /// A generation starts at a multiple of this, and skips at least as many revisions.
 const GENERATION_GAP: u64 = 1 << 32;
@@ -96,13 +96,15 @@ impl GenerationStart {
         book: &Book,
         report: &mut Report,
     ) {
-        let closable_offer_ids = self.collect_closable_offer_ids(input);
+        let (closable_offer_ids, closable_member_ids) = self.collect_closable_ids(input);
         let is_missing = |offer_id| {
             book.share.partition.contains_offer(offer_id)
-                && closable_offer_ids.as_ref().is_some_and(|offer_ids| !offer_ids.contains(&offer_id))
-                && book
-                    .get_offer(offer_id)
-                    .is_some_and(|offer| offer.status == Status::Open && offer.terms.expires_at_ms == 0)
+                && !closable_offer_ids.contains(&offer_id)
+                && book.get_offer(offer_id).is_some_and(|offer| {
+                    offer.status == Status::Open
+                        && offer.terms.expires_at_ms == 0
+                        && !closable_member_ids.contains(&offer.terms.member_id)
+                })
         };
         let writes =
             input.requests.acknowledged.iter().take_while(|write| write.revision <= self.start_revision);
@@ -124,8 +126,9 @@ impl GenerationStart {
         }
     }
 
-    /// The offers that a request may have closed beyond the end of the old feed. `None` stands for all.
-    fn collect_closable_offer_ids(&self, input: ReplayInput) -> Option<FxHashSet<u64>> {
+    /// The offers that a request may have closed beyond the end of the old feed, and the members of whom it may have closed
+    /// any offer.
+    fn collect_closable_ids(&self, input: ReplayInput) -> (FxHashSet<u64>, FxHashSet<u64>) {
         let unseen_revisions = self.last_revision + 1..=self.start_revision;
         let unseen =
             input.requests.acknowledged.iter().filter(|write| unseen_revisions.contains(&write.revision));
@@ -133,9 +136,11 @@ impl GenerationStart {
         let attempts = Vec::from_iter(
             unseen.map(|write| input.recording.decode_event(write.location)).chain(unresolved),
         );
-        (!attempts
-            .iter()
-            .any(|attempt| is_cancel_all(attempt) || matches!(attempt.operation, Operation::Put(_))))
-        .then(|| attempts.iter().flat_map(list_affected_offer_ids).collect())
+        let member_ids = attempts.iter().filter_map(|attempt| match &attempt.operation {
+            Operation::CancelAll { member_id } => Some(*member_id),
+            Operation::Put(put) => Some(put.terms.member_id),
+            _ => None,
+        });
+        (attempts.iter().flat_map(list_affected_offer_ids).collect(), member_ids.collect())
     }
 }

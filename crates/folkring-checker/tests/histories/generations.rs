@@ -4,7 +4,7 @@ use folkring_checker::event::VersionCheck::SameTerms;
 use folkring_checker::event::*;
 use folkring_checker::{Report, check_events};
 
-use crate::builder::HistoryBuilder;
+use crate::builder::{HistoryBuilder, create_terms};
 use crate::{check_machines, split_events};
 
 /// Records the builder's offers as the first book of a new generation, followed by one loop.
@@ -58,6 +58,27 @@ fn detects_a_dropped_post_that_was_acknowledged() {
     builder.offers.remove(&7);
     start_generation(&mut builder);
     assert_eq!(check_events(&Header::default(), &builder.events).violation_count, 1);
+}
+
+#[test]
+fn unresolved_put_or_cancel_all_explains_only_the_missing_offers_of_its_member() {
+    for (owner_offer_id, expected_count) in [(7, 0), (1, 1)] {
+        for is_put in [true, false] {
+            let mut builder = HistoryBuilder::with_offers(7);
+            let member_id = builder.offers[&owner_offer_id].terms.as_ref().unwrap().member_id;
+            let put = Put {
+                offer_key: "key".into(),
+                terms: Terms { member_id, ..create_terms(1) },
+                ..Put::default()
+            };
+            let operation =
+                if is_put { Operation::Put(put.into()) } else { Operation::CancelAll { member_id } };
+            builder.record_attempt(operation, Outcome::Unknown);
+            builder.offers.remove(&7);
+            start_generation(&mut builder);
+            assert_eq!(check_events(&Header::default(), &builder.events).violation_count, expected_count);
+        }
+    }
 }
 
 #[test]
