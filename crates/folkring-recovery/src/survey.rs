@@ -187,9 +187,13 @@ impl Survey {
         let shard_ends = BTreeSet::from_iter(&self.map.slot_owners).into_iter().filter_map(find_shard_end);
         let shard_ends = BTreeSet::from_iter(shard_ends);
         let own_end = LogEnd { revision: log.applied().position.revision, log_time: log.applied().log_time };
+        // A new generation takes no transaction from an order.
+        let is_own_log_kept = self.map.wide().stripes.is_empty()
+            || generation == LogGeneration::from_index(log.applied().index());
+        let ends = shard_ends.last().copied().into_iter().chain(is_own_log_kept.then_some(own_end));
         Acceptance {
             generation,
-            end: shard_ends.last().map_or(own_end, |&end| end.max(own_end)),
+            end: ends.max().unwrap_or(own_end),
             earliest_shard_end: shard_ends.first().copied().unwrap_or_default(),
         }
     }

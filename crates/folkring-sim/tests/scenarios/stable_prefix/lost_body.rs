@@ -132,7 +132,12 @@ fn command_starts_the_recovery_at_once_but_only_if_the_log_stalls() {
         let (holders, ..) = lose_body_of_loop(fixture);
         replace_disks(fixture, &holders);
         fixture.run_for(3 * SECOND);
-        assert_eq!(fixture.execute_disk_acceptance().unwrap().unwrap().generation, LogGeneration(1));
+        let lost_revision = get_committed_revision(fixture);
+        let acceptance = fixture.execute_disk_acceptance().unwrap().unwrap();
+        assert_eq!(
+            (acceptance.generation, acceptance.end.revision.next()),
+            (LogGeneration(1), lost_revision)
+        );
         fixture.assert_loop_cleared_once();
     });
 }
