@@ -185,6 +185,33 @@ mod stripe {
     }
 }
 
+mod body_bounds {
+    use folkring_model::wide_path::body_bounds::{BodyBoundsModel, Guard};
+
+    use super::*;
+
+    #[test]
+    fn no_needed_body_is_deleted_with_every_guard() {
+        assert_no_counterexample("all guards", search_breadth_first(BodyBoundsModel { removed_guard: None }));
+    }
+
+    #[test]
+    fn removing_any_guard_gives_a_counterexample() {
+        for guard in [
+            Guard::RefuseBeforeHorizon,
+            Guard::HorizonFromCommits,
+            Guard::HorizonAtTermStart,
+            Guard::CountNextEntry,
+            Guard::AwaitTruncation,
+            Guard::TruncateOnlyStable,
+            Guard::SkipIndexes,
+        ] {
+            let model = BodyBoundsModel { removed_guard: Some(guard) };
+            assert_counterexample(guard, search_violation(model, "only a stable entry names a deleted body"));
+        }
+    }
+}
+
 mod hedged_write {
     use folkring_model::wide_path::hedged_write::{Guard, HedgedWriteModel};
 

@@ -4,7 +4,8 @@
 //! lags. Log servers lose their disks or stop for good, and the proxy crashes. A later entry has only bodies of other
 //! stripes, and progress means that both shards pass it.
 //!
-//! A *horizon* is an entry after which the leader refuses the body for its age.
+//! A *horizon* is an entry after which the leader refuses the body for its age. The product has no such entry, and
+//! [`super::body_bounds`] checks the rule that it has instead.
 
 use stateright::{Model, Property};
 
