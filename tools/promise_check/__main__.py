@@ -15,13 +15,14 @@ from itertools import pairwise
 from pathlib import Path
 
 from .cluster import LocalCluster
-from .faults import FAULTS, FaultInjector
+from .faults import FAULTS
 from .log_losses import find_log_losses
 from .record import DEFAULT_RETENTION_S, WRITE_KINDS, Json, Record, load_record, save_record
 from .timeline import build_timeline, sum_counters
 from .transport import Target
 from .verify import verify_record
 from .verify_times import measure_expiry_delays
+from .wide_faults import OPTIONAL_FAULTS, WIDE_FAULTS, WideFaultInjector
 from .workload import Workload
 
 MEMBER_COUNT = 48
@@ -71,9 +72,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--machines", type=int, default=3)
     parser.add_argument("--archive", action="store_true", help="archive all history within seconds")
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--wide", action="store_true", help="start with two stripes and two cache partitions")
+    parser.add_argument("--faults", nargs="+", choices=[*FAULTS, *WIDE_FAULTS, *OPTIONAL_FAULTS])
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a cluster setting")
     arguments = parser.parse_args()
+    arguments.faults = arguments.faults or [*FAULTS, *(WIDE_FAULTS if arguments.wide else [])]
     if arguments.endpoint and not arguments.token_file:
         parser.error("--endpoint requires --token-file")
     return arguments
@@ -98,10 +101,12 @@ def record_run(arguments: argparse.Namespace, cluster: LocalCluster | None) -> R
     options = (record, arguments.seed, arguments.interval_ms / 1000, not arguments.skip_whole_book)
     try:
         if cluster:
-            injector = FaultInjector(cluster, record, arguments.seed)
+            injector = WideFaultInjector(cluster, record, arguments.seed)
             if {"step_one_clock", "step_all_clocks"} & set(arguments.faults):
                 cluster.enable_clock_offsets()
-            target = cluster.create_cluster(arguments.machines, arguments.set, arguments.archive)
+            target = cluster.create_cluster(
+                arguments.machines, arguments.set, arguments.archive, arguments.wide
+            )
             workload = Workload(target, *options)
             workload.run_with_faults(lambda: injector.inject_faults(arguments.faults, arguments.duration_s))
         else:

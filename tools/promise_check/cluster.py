@@ -35,9 +35,13 @@ class LocalCluster:
         output: Json = json.loads(process.stdout or "{}")
         return output | {"exit_status": process.returncode, "stderr": process.stderr}
 
-    def create_cluster(self, machine_count: int, settings: list[str], has_archive: bool = False) -> Target:
+    def create_cluster(
+        self, machine_count: int, settings: list[str], has_archive: bool = False, is_wide: bool = False
+    ) -> Target:
         """With `--fault-injection`, a killed node loses its unsynced writes, as in a power loss."""
         options = [f"--set={setting}" for setting in (*ARCHIVE_SETTINGS * has_archive, *settings)]
+        if is_wide:
+            options += ["--stripes=2", "--cache-partitions=2"]
         if has_archive:
             (self.directory / "archive-objects").mkdir()
             self.link_archive("archive-objects")

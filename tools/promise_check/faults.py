@@ -43,7 +43,7 @@ class FaultInjector:
                 pending = pending or self.random.sample(fault_names, len(fault_names))
                 name, started_at = pending.pop(), time.monotonic()
                 self.record.faults.append({"name": name, "started_at": started_at})
-                FAULTS[name](self)
+                getattr(self, name)()
                 self.cluster.wait_until_healthy()
                 print(
                     f"{started_at:.1f} {name}: healthy after {time.monotonic() - started_at:.1f} s",
