@@ -9,7 +9,7 @@
 //! machine log             41 42 43 (44)      reported: 44, which counts once it has committed
 //! ```
 //!
-//! The stored slices are read only if the sequencers lose their log. In every other respect this node is a
+//! The stored slices are read only if the sequencers lose their log or a stripe loses a body. In every other respect this node is a
 //! [`Relay`]. See `journal/machine-log.md`.
 
 mod replicas;

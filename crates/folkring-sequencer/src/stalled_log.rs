@@ -3,7 +3,7 @@
 //! That takes the loss of two log servers and of the body's proxy. The leader cannot tell it from a long outage of those, but
 //! a recovery is safe at any time, and drops only writes that nobody has seen. It proceeds in three steps:
 //!
-//! 1. When no shard has advanced for `replacement_delay`, or at the operator's command, it makes a dry run.
+//! 1. When no shard that delays the stable revision has advanced for `replacement_delay`, or at the operator's command, it makes a dry run.
 //! 2. If that succeeds and the log still stalls, it commits a map that *seals* the log. No leader of a sealed log counts
 //!    further reports, so nothing is acknowledged or shown that the survey has missed.
 //! 3. Any leader of a sealed log runs the recovery until a new generation starts. A seal is never removed, because an earlier
@@ -76,7 +76,11 @@ impl StallMonitor {
         let is_sealed = state.map.extension.is_log_sealed;
         let is_unstable =
             durability.stable_revision < state.position.revision && !state.map.wide().stripes.is_empty();
-        let progress = || durability.shard_revisions.iter().chain([&durability.stable_revision]).copied();
+        // A shard beyond the stable revision does not delay it, and can advance while another lacks a body.
+        let progress = || {
+            let revisions = durability.shard_revisions.iter().chain([&durability.stable_revision]);
+            revisions.map(|&revision| revision.min(durability.stable_revision))
+        };
         // A map resets the durable revisions for a moment.
         let has_advanced = self
             .stall

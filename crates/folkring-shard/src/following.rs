@@ -84,10 +84,14 @@ impl Shard {
 
     /// Returns false if the subscription has no further event.
     fn receive_event(&mut self, context: &mut Context) -> bool {
+        if !context.is_due(self.next_event_at) {
+            return false;
+        }
         match self.backlog.take_event(&mut self.subscriber) {
             Some(StreamEvent::Batch(batch))
                 if self.log_recovery.is_abandoned(context, batch.position.index) =>
             {
+                self.next_event_at = context.now + context.settings.stream_heartbeat();
                 self.subscriber.mark_behind();
                 self.restart_subscription();
             }

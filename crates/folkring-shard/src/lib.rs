@@ -17,6 +17,7 @@ mod history_task;
 mod integrity;
 pub mod log_recovery;
 mod log_writer;
+mod machine_log_suffix;
 mod maintenance;
 mod pacing;
 mod peers;
@@ -36,7 +37,7 @@ use folkring_stream::{GapPolicy, ReportRepeater, Subscriber};
 use folkring_wire::query::ShardReply;
 use folkring_wire::report::DurableReport;
 use folkring_wire::status::{FIRST_REVISION_GAUGE, RoleStatus};
-use folkring_wire::{Message, NodeId, ShardId};
+use folkring_wire::{Instant, Message, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use self::backlog::Backlog;
@@ -117,6 +118,9 @@ pub struct Shard {
     /// The highest `min_revision` of any validation.
     required_revision: folkring_book::Revision,
     delivery_request_pacer: Pacer,
+    suffix_pacer: Pacer,
+    /// After an abandoned slice. Its source would repeat it at once until that has the new generation.
+    next_event_at: Instant,
 }
 
 impl Shard {
@@ -154,6 +158,8 @@ impl Shard {
             report_repeater: ReportRepeater::default(),
             required_revision: Default::default(),
             delivery_request_pacer: Pacer::default(),
+            suffix_pacer: Pacer::default(),
+            next_event_at: Instant::default(),
         };
         shard.restart_subscription();
         Ok(shard)
@@ -275,6 +281,9 @@ impl RoleMachine for Shard {
             Message::Recover { attempt_id, request } => {
                 self.handle_recovery_request(context, from, attempt_id, request)
             }
+            Message::Suffix { attempt_id: machine_log_suffix::OWN_READ_ID, suffix } => {
+                self.receive_suffix(context, *suffix)
+            }
             Message::Suffix { attempt_id, suffix } => self.log_recovery.record_suffix(attempt_id, *suffix),
             Message::FetchedLog { tag, reply } if self.hints.is_fetching(tag) => {
                 self.hints.handle_fetch_reply(context, tag, reply)
@@ -327,6 +336,7 @@ impl RoleMachine for Shard {
             );
             self.integrity.quarantine_replica(context, &self.replica, reason);
         }
+        self.request_suffix(context);
         self.report_durability(context);
 
         let (is_trusted, is_current) = (self.integrity.is_trusted(), self.find_lag_reason(context).is_none());

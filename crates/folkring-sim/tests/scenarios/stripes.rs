@@ -416,3 +416,62 @@ fn caches_receive_their_slices_without_the_fields_that_only_shards_read() {
         },
     );
 }
+
+/// Only the machine logs keep the acknowledged loop for the shard of its first offer. Returns that shard's replicas.
+fn lose_stable_body(fixture: &mut Fixture) -> [NodeId; 3] {
+    find_route(fixture);
+    let (gateway, replicas) = (fixture.gateways[0], fixture.get_replicas());
+    let is_slice = move |envelope: &Envelope| {
+        replicas.contains(&envelope.to) && matches!(envelope.message, Message::FromPublisher(_))
+    };
+    let body = record_first_body(
+        fixture,
+        move |envelope| select_fate(is_slice(envelope), MessageFate::Drop),
+        |fixture| _ = expect_commit(fixture.execute_proposal(Some(gateway))),
+    );
+    replicas.iter().for_each(|&replica| fixture.cluster.crash_node(replica, CrashKind::PowerLoss));
+    fixture.run_for(150 * MILLISECOND);
+    fixture.cluster.network.clear_faults();
+    let machine_logs = fixture.list_machine_logs();
+    fixture.cycle_power(machine_logs.into_iter().chain([body.proxy]));
+    body.servers.iter().for_each(|&server| replace_disk(fixture, server));
+    fixture.run_for(SECOND);
+    replicas
+}
+
+#[test]
+fn replicas_read_their_machine_logs_if_a_stable_body_is_lost() {
+    run_configured_scenario(use_one_stripe, |fixture| {
+        let replicas = lose_stable_body(fixture);
+        replicas.iter().for_each(|&replica| fixture.cluster.restart_node(replica));
+        fixture.wait_until_healthy();
+        fixture.assert_branch_reached("shard_slices_from_machine_log");
+        fixture.assert_loop_cleared_once();
+        assert_eq!(get_counter(fixture, "sequencer_logs_sealed"), 0);
+    });
+}
+
+#[test]
+fn leader_recovers_a_shard_that_lacks_a_body_while_other_shards_advance() {
+    let configure = |config: &mut SimulationConfig| {
+        use_one_stripe(config);
+        config.settings.replacement_delay_ms = 10_000;
+    };
+    run_configured_scenario(configure, |fixture| {
+        let replicas = lose_stable_body(fixture);
+        // The effect is that of machine logs that lack the entry, because it did not touch their shards.
+        fixture.intercept_messages(MessageFate::Drop, |envelope| {
+            matches!(envelope.message, Message::ReadSuffix { attempt_id: 0, .. })
+        });
+        replicas.iter().for_each(|&replica| fixture.cluster.restart_node(replica));
+        let deadline = fixture.cluster.now + 60 * SECOND;
+        while !replicas
+            .iter()
+            .all(|&replica| fixture.cluster.get_status(replica).is_some_and(|status| status.is_healthy))
+        {
+            assert!(fixture.cluster.now < deadline, "{}", fixture.cluster.describe_nodes());
+            fixture.run_workload(10, 100 * MILLISECOND);
+        }
+        fixture.assert_loop_cleared_once();
+    });
+}
