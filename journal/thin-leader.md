@@ -57,8 +57,20 @@ B1 and B2 landed together, so their times were not measured apart. A log server 
 | Inline leader | 368,000 | 417,000 | 69.1 | 23.7 | 0.5% | 27% |
 
 **The driver was saturated in every run.** About half of its timed requests failed, so these runs say nothing about latency, and the leader had fewer and larger messages than in a healthy
-cluster. A small server also pays more per packet: on 100 real ones at scale 7, with two stripes, the leader's machine was 39% busy against 65% inline. So half a core at scale 20 is met here, and is
-not shown for those servers.
+cluster. A small server also pays more per packet: on 100 real ones at scale 7, with two stripes, the leader's machine was 39% busy against 65% inline.
+
+On a quiet 32-core machine, at `6de5f880`, the driver kept up. These are three runs of 6 s each at scale 20, which every run reached.
+
+| Leader | Share of one core | Log, MB/s | Bodies/s | Validated again | Failures/s | p50 of timed requests, ms |
+|---|---|---|---|---|---|---|
+| 14 stripes | **76, 76, 77%** | 1.4 to 1.5 | 13,100 to 15,000 | 1.5 to 2.0% | 69 to 151 | 17 to 20 |
+| Inline | 100 to 103% | 41 | | 0.8 to 0.9% | 13,400 to 20,200 | 13 to 104 |
+
+**So the leader does not stay below half of its core when the tick is short.** It took 29% at 3,000 bodies/s and 76% at 14,000, for a similar number of candidates. The tick follows the load, and hosted nodes
+have no network delay. Half of these bodies are the driver's second ones. We did not profile this case or repeat it with a fixed tick of 20 ms, which is the next step.
+
+The p99 of the timed requests was 1.5 to 2.3 s in all six runs, and we have not found the cause, nor that of the repeated validations. One suspect is the driver: its shards do not wait for a `min_revision`,
+and that is now the last revision before the candidate rather than that of the conflicting write.
 
 In a profile at scale 15, the certifier had 35% of the samples, which is about 180 ns per candidate, and the kernel 26%. **The aim of 100 ns is missed:** keys take 120 ns with a small window and no
 conflicts, and 170 at scale 20 with 24% losers. A candidate reads about 4 random cache lines on average, and loading them is about half of that time. `SAME_TERMS` took 409 ns before huge pages, against 619 for the previous
@@ -74,6 +86,18 @@ inline certifier and 692 for the new one, in single runs on the busy machine.
 | p50, ms | 3.3, 3.3, 8.6 | 2.9, 13.2, 4.9 |
 | p99 of cleared loops, ms | 8.1, 11.6, 22.1 | 5.2, 30.3 (invalid: the generator was late), 37.4 |
 | CPU seconds per million requests | 113, 110, 101 | 114, 93, 107 |
+
+A second comparison had no steal. It is between `7b8e951f` and `6de5f880`, so it also includes the stable prefix, the hedges and everything else in between.
+
+| | Before | After |
+|---|---|---|
+| p50, ms | 2.81, 2.75, 2.67 | 2.90, 2.94, 3.04 |
+| p99 of cleared loops, ms | 5.18, 4.70, 4.38 | 5.21, 5.18, 5.34 |
+| CPU seconds per million requests | 112, 111, 109 | 113, 114, 114 |
+| `same-terms`: loops/s | 12,272, 12,342, 12,300 | 12,204, 12,358, 12,297 |
+| `same-terms`: p99, ms | 5.05, 5.28, 5.38 | 6.59, 4.93, 5.31 |
+
+Scale 1 is thus about 0.2 ms slower at the median and 0.5 ms at the p99. We do not know which of those changes costs it. `SAME_TERMS` keeps its throughput; `hot-herd.toml` was not run.
 
 ## Where it differs from the design
 
