@@ -12,7 +12,7 @@ differs from it, and what we measured. [Architecture](../docs/architecture.md#st
 |---|---|---|
 | The leader chooses the carrier, and a peer takes over after two entries. | **The proxy names the carrier of each body.** | The proxy needs a way around a whole stripe anyway. One [route selector](standing-alternatives.md) now covers a slow carrier, a lost verdict, a stripe without a majority and the inline path. A server confirms to one peer instead of two. |
 | The carrier reads the verdicts from the committed order, and `FetchVerdicts` covers a lost one. | The leader sends them to the carrier, which forwards them. It answers each copy of a batch. | The verdicts do not wait for a follower, and the leader's queue is unchanged. The outcomes, 2 bytes per candidate, leave the leader twice. |
-| Each order states the horizon, and the leader pushes `LogStart`. | A log server asks for *bounds*: no entry after `last_index` names a body from before `horizon`. | It works while the cluster is idle or inline. The statement needs no commit, because a body is valid in one term only and a new leader starts with a horizon above every committed index. **The model has the committed horizon, not this rule.** |
+| Each order states the horizon, and the leader pushes `LogStart`. | A log server asks for *bounds*: no entry after `last_index` names a body from before `horizon`. | It works while the cluster is idle or inline. The statement needs no commit, because a body is valid in one term only and a new leader starts with a horizon above every committed index. [A model](check-of-the-wide-path.md#the-rule-for-deleting-bodies) checks this rule. |
 | Every entry is an order with an `inline_stripe`. | An entry without bodies stays plain, and every stripe publishes it. | No stripe must be chosen as healthy, and widening needs no other format. While *all* batches are inline, a consumer receives the log once per open stripe. |
 | A consumer fetches each stripe's part of old entries. | **The sequencer forwards a read that meets an order to one log server**, which fetches all bodies. | Replicas, gateways, witnesses and backups read as before. The same read rebuilds an entry whose stripe is lost, from the proxy's copy. |
 | `FetchPart` for a late part | The consumer's second subscription, which starts early when another stripe has shown that the entry exists | It is the mechanism that every subscriber has. |
