@@ -2,7 +2,8 @@
 //! feed nor the recovery.
 
 use folkring_book::{
-    Effect, Offer, OfferTerms, Operation, Proposal, RejectionReason, Revision, VersionCheck, WriteResult,
+    Effect, Offer, OfferTerms, Operation, Proposal, Put, RejectionReason, Revision, VersionCheck,
+    WriteRequest, WriteResult,
 };
 use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND, SimulationConfig, Workload};
@@ -487,6 +488,33 @@ fn fill_after_the_start_of_a_slot_move_does_not_survive_without_the_one_before()
     });
 }
 
+/// Submits one operation before and one after the start of a move of the first offer's slot, while its shard stores nothing.
+/// Returns the second request when the logs are recovered and the slot has moved.
+fn lose_logs_after_slot_move(fixture: &mut Fixture, operations: [Operation; 2]) -> WriteRequest {
+    fixture.run_for(SECOND);
+    let (replicas, slot, gateway) =
+        (fixture.get_replicas(), fixture.offers[0].offer_id.slot(), fixture.gateways[0]);
+    let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 3);
+    fixture.stall_machine_logs();
+    replicas.iter().for_each(|&replica| fixture.cluster.set_disk_stalled(replica, true));
+    fixture.intercept_messages(MessageFate::Drop, |envelope| {
+        matches!(envelope.message, Message::Hint(_) | Message::Shard(_))
+    });
+    let [first, second] = operations.map(|operation| fixture.workload.create_request(operation));
+    fixture.submit_write(&first, Some(gateway));
+    fixture.run_for(400 * MILLISECOND);
+    let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
+    fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
+    fixture.submit_write(&second, Some(gateway));
+    fixture.run_for(400 * MILLISECOND);
+    fixture.cycle_cluster_power();
+    replicas.iter().for_each(|&replica| fixture.cluster.set_disk_stalled(replica, false));
+    lose_all_logs_and_recover(fixture);
+    fixture.cluster.clear_faults();
+    fixture.wait_until("the slot has moved", |simulation| simulation.cluster.map.slot_moves.is_empty());
+    second
+}
+
 /// The first cancel reaches no shard. The second changes no offer, but the destination of the move would store its result.
 #[test]
 fn cancel_after_the_start_of_a_slot_move_does_not_survive_without_an_earlier_cancel() {
@@ -494,37 +522,36 @@ fn cancel_after_the_start_of_a_slot_move_does_not_survive_without_an_earlier_can
     let configure = |config: &mut SimulationConfig| config.settings.revision_retention_ms = 4_000;
     for is_cancel_all in [true, false] {
         run_configured_scenario(configure, |fixture| {
-            fixture.run_for(SECOND);
-            let (replicas, slot, gateway) =
-                (fixture.get_replicas(), fixture.offers[0].offer_id.slot(), fixture.gateways[0]);
-            let shard_id = ShardId((fixture.cluster.map.get_slot_owner(slot).0 + 1) % 3);
-            fixture.stall_machine_logs();
-            replicas.iter().for_each(|&replica| fixture.cluster.set_disk_stalled(replica, true));
-            fixture.intercept_messages(MessageFate::Drop, |envelope| {
-                matches!(envelope.message, Message::Hint(_) | Message::Shard(_))
-            });
             let second_operation = match is_cancel_all {
                 true => Operation::CancelAll { member_id: fixture.offers[0].member_id },
                 false => fixture.build_cancel(),
             };
-            let [first, second] = [fixture.build_cancel(), second_operation]
-                .map(|operation| fixture.workload.create_request(operation));
-            fixture.submit_write(&first, Some(gateway));
-            fixture.run_for(400 * MILLISECOND);
-            let command = AdminCommand::MoveSlots { first_slot: slot, last_slot: slot, shard_id };
-            fixture.execute_read(ReadRequest::Admin(command), None).unwrap();
-            fixture.submit_write(&second, Some(gateway));
-            fixture.run_for(400 * MILLISECOND);
-            fixture.cycle_cluster_power();
-            replicas.iter().for_each(|&replica| fixture.cluster.set_disk_stalled(replica, false));
-            lose_all_logs_and_recover(fixture);
-            fixture.cluster.clear_faults();
-            fixture
-                .wait_until("the slot has moved", |simulation| simulation.cluster.map.slot_moves.is_empty());
+            let second = lose_logs_after_slot_move(fixture, [fixture.build_cancel(), second_operation]);
             expect_commit(fixture.execute_write(&second, None));
             assert_eq!(read_first_offer(fixture).status, folkring_book::OfferStatus::Cancelled);
         });
     }
+}
+
+/// The first put reaches no shard. The second changes no offer, but the destination of the move would store its result.
+#[test]
+fn unchanged_put_after_the_start_of_a_slot_move_does_not_survive_without_an_earlier_put() {
+    // A move takes one retention period.
+    let configure = |config: &mut SimulationConfig| config.settings.revision_retention_ms = 4_000;
+    run_configured_scenario(configure, |fixture| {
+        let member_id = fixture.offers[0].member_id;
+        let build_put = |quantity| {
+            let terms = Workload::create_terms(member_id, quantity);
+            Operation::Put(Box::new(Put { offer_key: "key".into(), terms, ..Put::default() }))
+        };
+        let Effect::Put(_, offer) = fixture.commit_operation(build_put(100)) else { unreachable!() };
+        fixture.offers[0] = offer;
+        let second = lose_logs_after_slot_move(fixture, [build_put(200), build_put(200)]);
+        let Effect::Put(_, expected) = expect_commit(fixture.execute_write(&second, None)).effect else {
+            unreachable!()
+        };
+        assert_eq!((expected.quantity, read_first_offer(fixture)), (200, expected));
+    });
 }
 
 #[test]
