@@ -12,6 +12,8 @@ use super::CommittedLog;
 const RECENT_TRANSACTION_COUNT: usize = 8;
 /// An offer of the overload scenarios has tens of thousands of fills, and each poll of a cache is checked.
 const MAX_SEARCHED_VERSION_COUNT: usize = 100;
+/// One sample in this many searches all versions. It is prime, so that it does not correlate with the sampled transaction.
+const FULL_SEARCH_PERIOD: u64 = 101;
 
 impl CommittedLog {
     /// Checks the id and the offers of one recent and one arbitrary transaction, which `sample_number` selects.
@@ -26,6 +28,8 @@ impl CommittedLog {
         {
             return;
         }
+        let is_full_search = sample_number.is_multiple_of(FULL_SEARCH_PERIOD);
+        let search_limit = if is_full_search { usize::MAX } else { MAX_SEARCHED_VERSION_COUNT };
         let applied_count = self.transactions.partition_point(|logged| logged.revision <= cache.revision());
         for sampled_count in [applied_count.min(RECENT_TRANSACTION_COUNT), applied_count] {
             let Some(age) = (sample_number as usize).checked_rem(sampled_count) else { return };
@@ -36,11 +40,14 @@ impl CommittedLog {
                 "a cache at {position:?} lacks the id of revision {}",
                 logged.revision
             );
-            logged.changes.iter().for_each(|change| self.verify_cached_offer(cache, change.offer_id()));
+            logged
+                .changes
+                .iter()
+                .for_each(|change| self.verify_cached_offer(cache, change.offer_id(), search_limit));
         }
     }
 
-    fn verify_cached_offer(&self, cache: &Cache, offer_id: OfferId) {
+    fn verify_cached_offer(&self, cache: &Cache, offer_id: OfferId, search_limit: usize) {
         let Some(answer) = cache.answer_check(Check::Offer(offer_id)) else { return };
         let Answer::Offer { state, identity, wants, .. } = answer else {
             panic!("a cache answered {answer:?} for offer {offer_id}")
@@ -54,7 +61,7 @@ impl CommittedLog {
             self.find_transaction(offer.version)
                 .is_some_and(|logged| matches!(logged.changes[..], [OfferChange::Whole(_)]))
         };
-        if let Some(offer) = versions.by_ref().take(MAX_SEARCHED_VERSION_COUNT).find(has_new_terms) {
+        if let Some(offer) = versions.by_ref().take(search_limit).find(has_new_terms) {
             return assert_eq!(state.terms_version, offer.version, "{cached:?}");
         }
         let is_older = versions.next().is_some_and(|older| state.terms_version <= older.version);
