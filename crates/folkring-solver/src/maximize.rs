@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use folkring_book::OfferId;
 use folkring_client::replica::BookReplica;
 use folkring_client::v1::{self, Outcome};
 use folkring_client::{Client, Result};
 use futures::{FutureExt, StreamExt};
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tokio::sync::watch;
 
@@ -36,7 +38,7 @@ pub struct MaximizeOptions {
 
 #[derive(Debug, Clone, Serialize)]
 pub struct MaximizeReport {
-    /// `revision` is that of the downloaded book, and `open_offer_count` what the plan leaves of it.
+    /// `revision` is that of the downloaded book, and `open_offer_count` what the cleared loops leave of it.
     #[serde(flatten)]
     pub solver: SolverReport,
     pub objective: Objective,
@@ -80,7 +82,6 @@ pub async fn run_maximizer(
     };
     let Some(mut plan) = plan else { return Ok(progress.borrow().clone()) };
     progress.send_modify(|report| {
-        report.solver.open_offer_count = plan.open_offer_count;
         report.planned_result = options.objective.evaluate_loops(plan.batches.iter().flatten());
         report.planned_count = plan.batches.iter().map(Vec::len).sum();
         report.upper_bound = Some(plan.upper_bound);
@@ -89,6 +90,11 @@ pub async fn run_maximizer(
         }
     });
     let mut cleared = Vec::<&PlanLoop>::new();
+    let mut pending_loop_counts = FxHashMap::<OfferId, usize>::default();
+    let legs = plan.batches.iter().flatten().flat_map(|planned| &planned.legs);
+    for leg in legs.filter(|leg| plan.filled_offer_ids.contains(&leg.offer_id)) {
+        *pending_loop_counts.entry(leg.offer_id).or_default() += 1;
+    }
     for batch in plan.batches.iter().filter(|_| !options.is_dry_run) {
         let proposals = futures::stream::iter(batch).take_until(shutdown.clone()).map(|planned| {
             progress.send_modify(|report| report.solver.unknown_count += 1);
@@ -98,7 +104,17 @@ pub async fn run_maximizer(
         while let Some((planned, result)) = results.next().await {
             check_access(&result)?;
             progress.send_modify(|report| report.solver.record_result(&result));
-            cleared.extend((result.outcome() == Outcome::Committed).then_some(planned));
+            if result.outcome() != Outcome::Committed {
+                continue;
+            }
+            cleared.push(planned);
+            for leg in &planned.legs {
+                let Some(loop_count) = pending_loop_counts.get_mut(&leg.offer_id) else { continue };
+                *loop_count -= 1;
+                if *loop_count == 0 {
+                    progress.send_modify(|report| report.solver.open_offer_count -= 1);
+                }
+            }
         }
     }
     progress.send_modify(|report| {

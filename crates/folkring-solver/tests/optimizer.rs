@@ -202,6 +202,7 @@ fn empty_book_and_passed_deadline_give_an_empty_plan() {
     for objective in [Objective::Trades, Objective::Surplus] {
         let (plan, _) = plan_offers(&[], objective, UNLIMITED);
         assert_eq!((plan.batches.len(), plan.upper_bound, plan.truncated_search_count), (0, 0.0, 0));
+        assert!(plan.upper_bound.is_sign_positive(), "the report would show an upper_bound of -0");
         let (plan, _) = plan_offers(&generate_priced_offers(3, 50, 0.0), objective, Duration::ZERO);
         assert_eq!((plan.batches.len(), plan.truncated_search_count), (0, 50));
         assert!(plan.upper_bound > 0.0);

@@ -49,7 +49,8 @@ fn evaluate_dual(segments: &[Segment], prices: &[f64]) -> f64 {
             .map(|edge| prices[edge.target as usize] - prices[edge.source as usize] * (-edge.margin).exp());
         (segment.reward + segment.total_value * profits.fold(f64::NEG_INFINITY, f64::max)).max(0.0)
     };
-    segments.iter().map(compute_profit).sum()
+    // The `sum` of no floats is -0.
+    segments.iter().map(compute_profit).fold(0.0, |sum, profit| sum + profit)
 }
 
 pub(super) struct Relaxation {

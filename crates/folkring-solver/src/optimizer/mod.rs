@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use folkring_book::Leg;
+use folkring_book::{Leg, OfferId};
 use folkring_client::replica::BookReplica;
 use rustc_hash::FxHashSet;
 use serde::Serialize;
@@ -78,7 +78,10 @@ pub struct Plan {
     pub values: BTreeMap<u32, f64>,
     /// As [`crate::SolverReport::truncated_search_count`], for the book after the plan.
     pub truncated_search_count: u64,
+    /// The offers that the plan leaves open.
     pub open_offer_count: usize,
+    /// The offers that are filled if all their loops clear.
+    pub filled_offer_ids: FxHashSet<OfferId>,
 }
 
 /// Runs on the threads of the current Rayon pool. Returns the best plan so far soon after `deadline` or `is_cancelled`.
@@ -111,14 +114,15 @@ pub fn plan_loops(
             &should_stop,
         );
     }
-    let (truncated_search_count, open_offer_count) =
-        add_greedy_loops(book, &market, &mut loops, &|| is_over(deadline));
+    let (truncated_search_count, solver) = add_greedy_loops(book, &market, &mut loops, &|| is_over(deadline));
+    let offer_ids = market.offers.iter().map(|offer| offer.offer_id);
     Plan {
         batches: divide_into_batches(&market, &loops),
         upper_bound,
         values: market.values.iter().map(|&(good, value)| (good.0, value)).collect(),
         truncated_search_count,
-        open_offer_count,
+        open_offer_count: solver.book().len(),
+        filled_offer_ids: offer_ids.filter(|&offer_id| solver.book().get_offer(offer_id).is_none()).collect(),
     }
 }
 
@@ -178,13 +182,13 @@ fn run_attempts(
     best_loops
 }
 
-/// Returns the `truncated_search_count` and the `open_offer_count` of the plan.
+/// Returns the `truncated_search_count` of the plan, and a solver with the book after the plan.
 fn add_greedy_loops(
     mut book: BookReplica,
     market: &Market,
     loops: &mut Vec<PlannedLoop>,
     should_stop: ShouldStop,
-) -> (u64, usize) {
+) -> (u64, Solver) {
     for planned in loops.iter() {
         let version = book.revision().next();
         book.apply_frame(&list_fills(&book, &build_plan_loop(market, planned).legs, version), version);
@@ -195,7 +199,7 @@ fn add_greedy_loops(
         let is_round_over =
             |loop_count| should_stop() || loop_count > 0 && started_at.elapsed() >= MIN_ROUND_DURATION;
         let RoundResult::Loops(found) = solver.search_loops(is_round_over) else {
-            return (solver.truncated_search_count(), solver.book().len());
+            return (solver.truncated_search_count(), solver);
         };
         for legs in found {
             solver.clear_loop(&legs);
@@ -208,7 +212,7 @@ fn add_greedy_loops(
             });
         }
     }
-    (solver.book().len().max(1) as u64, solver.book().len())
+    (solver.book().len().max(1) as u64, solver)
 }
 
 fn divide_into_batches(market: &Market, loops: &[PlannedLoop]) -> Vec<Vec<PlanLoop>> {

@@ -45,6 +45,22 @@ fn maximize_prefers_the_long_loop_and_reports_its_bound() {
 }
 
 #[test]
+fn maximize_counts_the_offers_of_refused_loops_as_open() {
+    let cluster = start_cluster();
+    for (good, quantity, want) in [(1, 1, 2), (2, 1, 3), (3, 2, 1), (4, 1, 5)] {
+        post_offer(&cluster, good, quantity, &[(want, 1000)]);
+    }
+    let get_counts = || {
+        let report = run_command(cluster.directory(), "solve --maximize trades --duration-s 600").unwrap();
+        json!(["proposal_count", "cleared_count", "open_offer_count"].map(|field| &report[field]))
+    };
+    run_command(cluster.directory(), "market halt").unwrap();
+    assert_eq!(get_counts(), json!([1, 0, 4]));
+    run_command(cluster.directory(), "market resume").unwrap();
+    assert_eq!(get_counts(), json!([1, 1, 2]));
+}
+
+#[test]
 fn market_benchmark_reports_what_its_solvers_clear() {
     let cluster = start_cluster();
     let options = "--offer-count 500 --good-count 100 --changes-per-s 200 --margin -0.03 --duration-s 1 --planted-per-s 12";
