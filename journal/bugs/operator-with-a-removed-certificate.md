@@ -18,3 +18,5 @@ machine's certificate and answered. The rule above took any reply as proof of a 
 A node refuses a certificate after the handshake, so a connection without a reply differs from a stopped node. Requests for the map and for the sequencers' views now try further
 certificates while there is such a connection. A stopped cluster no longer costs the timeout.
 `status_ignores_the_nodes_that_accept_a_removed_certificate_because_they_missed_the_removal` removes a stopped machine and starts it again, and failed at once without this.
+
+The new test then failed once on a saturated host. The further attempts shared the timeout of one, so a single silent node left no time for them. They now have three times as long.

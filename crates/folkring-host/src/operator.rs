@@ -194,7 +194,8 @@ impl Operator {
         request: &Envelope,
         is_final: impl Fn(NodeId, &Envelope) -> bool + Sync,
     ) -> Result<(Replies, Option<MachineCredentials>)> {
-        let (deadline, mut credentials) = (Instant::now() + self.reply_timeout, self.credentials.clone());
+        // Each attempt can wait for a silent node, and the first other certificate may be the same one.
+        let (deadline, mut credentials) = (Instant::now() + 3 * self.reply_timeout, self.credentials.clone());
         let mut machine_ids = list_certified_machines(&self.bundle, &self.map).into_iter();
         loop {
             let Exchange { replies, connection_count } =
