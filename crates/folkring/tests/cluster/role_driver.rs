@@ -76,13 +76,18 @@ fn drive_roles(
 #[test]
 fn every_kind_of_target_does_its_share_of_the_work() {
     let step = drive_roles(1, &["follower", "storage", "proxy", "zone-relay", "write-gateway"], 0, |step| {
+        // After a stall the follower can take over, and the storage's reports then go to it instead of the driver.
+        let is_follower_leading =
+            step.targets.iter().flat_map(|target| &target.usage).any(|usage| usage.is_leader);
         step.targets.iter().all(|target| {
             let name = target.role_name.as_str();
             assert!(target.validation_parts.count_per_s == 0.0 || name == "storage", "{step}");
             target.usage.as_ref().is_some_and(|usage| usage.transactions_per_s > 0.0)
                 && (target.validation_parts.count_per_s > 0.0 || name != "storage")
                 && (target.requests.count_per_s > 0.0 || ["storage", "zone-relay"].contains(&name))
-                && (target.log_lag.count_per_s > 0.0 || ["follower", "proxy"].contains(&name))
+                && (target.log_lag.count_per_s > 0.0
+                    || ["follower", "proxy"].contains(&name)
+                    || (name == "storage" && is_follower_leading))
         })
     });
     assert_eq!(step.targets.len(), 5);
