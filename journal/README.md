@@ -26,7 +26,12 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [three-hundred-machines](three-hundred-machines.md) | Seven attempts at scale 10 moved the bottleneck from the followers to the proxies' caches, and then to the leader's core. |
 | [node-event-loop](node-event-loop.md) | Run each node as one task that reads all sockets, polls its role and writes one frame per link. |
 | [wide-path-model](wide-path-model.md) | Models of stripes, the thin leader and cache partitions. An acknowledgement will wait for its dependencies, not for one watermark. |
-| [wide-path-design](wide-path-design.md) | The messages, columns, formats and ordered steps of the wide path, which the server does not have yet. |
+| [wide-path-design](wide-path-design.md) | The messages, columns, formats and ordered steps from which the wide path was built. |
+| [stable-prefix](stable-prefix.md) | Replicas apply only stable entries. The cut of a recovery, hints without the leader, and the recovery from a lost body. |
+| [thin-leader](thin-leader.md) | One certifier for whole batches and for keys, with outcomes and orders. |
+| [stripes](stripes.md) | The log servers as built, their guards, and what each slow machine costs. |
+| [cache-partitions](cache-partitions.md) | Ask one copy of a partition and hedge, and keep the gateways' stale filter. |
+| [cache-rows](cache-rows.md) | The cache's rows in size classes, and why 90 ns per change was missed. |
 
 ## Overload and slow machines
 
@@ -47,6 +52,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [mass-expiry](mass-expiry.md) | Close expired offers at a bounded rate, from both ends of the backlog. |
 | [follower-catch-up](follower-catch-up.md) | Pace a returning follower unless commits depend on it. |
 | [core-affinity](core-affinity.md) | Pin the nodes of a local cluster to cores on a large host. |
+| [standing-alternatives](standing-alternatives.md) | One rule by which clients, gateways and subscribers hedge and leave a slow neighbour. |
+| [refusals-after-a-takeover](refusals-after-a-takeover.md) | The leases' floor was below the peak load, so stalls cut the throughput. |
 
 ## Failures and recovery
 
@@ -64,7 +71,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [clock-steps](clock-steps.md) | Bound the cluster's time by monotonic time, and undo a jump, because all clocks can step together. |
 | [cheap-takeover](cheap-takeover.md) | Replace a leader whose newest message is overdue at a quorum, which covers death, stalls, delay and a saturated link. |
 | [domain-return](domain-return.md) | Why the return of a failure domain cost more than its loss. |
-| [lost-leader-domain](lost-leader-domain.md) | Two open bugs that make the loss of the leader's failure domain expensive, and the fixes that were tried. |
+| [lost-leader-domain](lost-leader-domain.md) | Two bugs that made the loss of the leader's failure domain expensive, and their fixes. |
 | [silent-voters](silent-voters.md) | Make two silent voters of five learners, so that the rest survives a restart. |
 | [recovery-from-replaced-replicas](recovery-from-replaced-replicas.md) | A recovery needs every machine, or the operator's word that it is lost. |
 | [unconfirmed-time-jumps](unconfirmed-time-jumps.md) | Offers that expire inside a jump of the clocks wait for an hour or for the operator. |
@@ -94,6 +101,9 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [fleet-statistics](fleet-statistics.md) | Let one gateway collect and save the fleets' statistics for the whole cluster. |
 | [revocation](revocation.md) | Order tokens and revocations by versions instead of clocks, and refuse requests at a gateway that is behind. |
 | [status-without-sequencers](status-without-sequencers.md) | Why the status through a gateway took 29 s in an outage. |
+| [wide-layouts](wide-layouts.md) | Which cluster gets stripes and partitions, how a running one widens, and how it follows surges and full disks. |
+| [controls](controls.md) | Keep the halt and suspensions in the map, and make them exact without a leader that reads members. |
+| [quotas](quotas.md) | A rate over all gateways, and an exact count of open offers. |
 
 ## API and clients
 
@@ -113,6 +123,13 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [compact-feed](compact-feed.md) | Bit-packing beats Zstandard on small frames, and subscribers are woken in rounds. |
 | [keyed-offers](keyed-offers.md) | Give offers keys that the leader certifies. |
 | [import-on-keys](import-on-keys.md) | The import on keyed offers, which replaces that of csv-import: adoption, sync, changed references and speed. |
+| [neighbours-of-fills](neighbours-of-fills.md) | Store the neighbours in new fills, and join them for old ones. |
+| [member-events](member-events.md) | One dispatcher for 10,000 members' streams. |
+| [book-optimizer](book-optimizer.md) | How `solve --maximize` plans a book, why no library solves its linear programs, and what surplus means. |
+| [live-recall](live-recall.md) | A realistic market, and the scan that finds loops among rare goods. |
+| [replica-arrays](replica-arrays.md) | Shared numpy columns, a faster download and the refresh in place. |
+| [recordings](recordings.md) | The file and the replay of `watch --record`. |
+| [fleet-conduct](fleet-conduct.md) | Why a client computes a fleet's conduct, and which figures expose a leg that takes the surplus. |
 
 ## Measurements
 
@@ -135,6 +152,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [feature-timings](feature-timings.md) | Time every feature through every interface, because the workloads cover only writes and the feed. |
 | [generator-stalls](generator-stalls.md) | Omit the requests near a generator's stall, by a rule that cannot hide a server's. |
 | [failover-on-real-machines](failover-on-real-machines.md) | Faults and tails on 100 one-core servers, before and after the cheap takeover. |
+| [wide-path-on-real-machines](wide-path-on-real-machines.md) | Where the time goes at scale 7 on 100 one-core servers, inline and wide, and scale 1 with standing alternatives. |
 
 ## Checks and reviews
 
@@ -154,6 +172,9 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [manual-review](manual-review.md) | Define each term at its first use, and give each mechanism's reason before its rules. |
 | [check-of-keys-and-import](check-of-keys-and-import.md) | A model's check of keys, the import and the compact feed on real processes, with six finds. |
 | [check-of-takeover-and-recovery](check-of-takeover-and-recovery.md) | A model's check of takeovers, lost machines and jumps of the clocks on real processes, and of the changed fault tests. |
+| [check-of-the-wide-path](check-of-the-wide-path.md) | A model's check of the wide path on real processes, the proof of the rule for deleting bodies, and one outage. |
+| [check-of-controls-and-tests](check-of-controls-and-tests.md) | A model's check of the replaced tests, and of the controls under kills, restarts and a restore. |
+| [check-of-the-solver-tools](check-of-the-solver-tools.md) | A model's check of the optimizer, arrays, recordings and conduct, with a solver written from the manual. |
 
 ## Bugs
 

@@ -43,3 +43,21 @@ When every machine lost 40% of its time, single samples exceeded 300 ms and coun
 which of them helped. **The wide path still fails** at 30%, with 36,492 refusals, as a `known_issue_` scenario. Its results are 330 to 470 ms late for 0.8 s whatever the credits are, so a part of the path
 stalls. That counts as a congestion, and the chosen rule then keeps the throughput of the outage as the capacity for 2 s.
 That this floor caused the refusals on real machines fits their size and their wait in `admission`, but no real run with refusals had the log.
+
+The wide case had a further cause, [a backlog that never ended](bugs/endless-backlog.md). Without it, 3 of 8 seeds refuse up to 463 writes.
+
+## On real machines again
+
+The same seven faults ran with `d69c5d98` on a noisier cluster, whose median generator lost 8% of its time. So the two runs do not compare builds alone. Neither had a violation.
+
+| | `640ee5d`, quiet hosts | `d69c5d98`, noisy hosts |
+|---|---|---|
+| Gap after a loss, in ms | 55 to 139 | 69 to 87, and once 200 |
+| Stall-free p99 of its worst second | 279 to 354 | 201 to 494; the median is 234 |
+| Refusals after a loss | 0 | 0 in six, and 671 |
+| Failed attempts after a loss | 0 | 540 to 2,719 |
+| Gap after a return | 22 to 70 | 26 to 49, and 243 and **534** |
+| Refusals after a return | 0 to 8 | 0 to 4 in six, and **29,329** |
+
+So refusals remain. The bad loss and the bad return belong to one partition, and the run had nine elections for seven faults. We did not fetch the servers' logs of this run, and do not know the cause.
+The other failed attempts were timeouts, which the earlier clients did not have after a loss. That is not diagnosed either.

@@ -16,6 +16,7 @@ The [journal](../README.md) has the design decisions.
 | [stale-book](stale-book.md) | A stale book answered without notice |
 | [vanished-clients](vanished-clients.md) | Event streams of a vanished host stayed open for 942 s |
 | [until-idle-under-steady-writes](until-idle-under-steady-writes.md) | A search with `until_idle` never ended under steady writes |
+| [endless-backlog](endless-backlog.md) | A proxy's backlog never ended when the path had become longer |
 
 ## Release 0.2.0
 
