@@ -38,6 +38,8 @@ pub struct CommittedLog {
     pub transactions: Vec<LoggedTransaction>,
     /// Every version of every offer, oldest first.
     pub offers: BTreeMap<OfferId, Vec<Offer>>,
+    /// Whether a committed entry has had a log time.
+    pub(crate) has_log_time: bool,
     /// Transactions after a gap.
     pending: BTreeMap<Revision, LoggedTransaction>,
     /// The changes of the transactions after `last_revision` that a projection has shown.
@@ -142,6 +144,7 @@ impl CommittedLog {
     fn observe_batch(&mut self, now: Microseconds, batch: &CommittedBatch) {
         self.record_position(batch.position);
         self.generations.observe_batch(batch);
+        self.has_log_time |= batch.log_time > 0;
         let last_revision = self.get_last_revision();
         if batch.position.revision <= last_revision {
             return;

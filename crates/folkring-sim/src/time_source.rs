@@ -25,8 +25,12 @@ impl TimeSource {
             steps_ms.filter(|&step_ms| step_ms <= MAX_ASSUMED_DOWNTIME_MS).fold(0, i64::max);
     }
 
-    pub fn record_initial_reading(&mut self) {
+    /// Without `has_earlier_time`, the log has no time from which a jump could be measured, so any offset counts.
+    pub fn record_initial_reading(&mut self, has_earlier_time: bool) {
         self.max_initial_offset_ms = self.max_initial_offset_ms.max(self.offset_ms);
+        if !has_earlier_time {
+            self.assumed_downtime_ms = self.assumed_downtime_ms.max(self.offset_ms);
+        }
     }
 }
 
@@ -46,7 +50,7 @@ impl Cluster {
     /// For a scenario in which the current offset is real downtime, or becomes confirmed.
     pub fn accept_clock_offset(&mut self) {
         let source = &mut self.network.time_source;
-        source.record_initial_reading();
+        source.record_initial_reading(true);
         source.assumed_downtime_ms = source.max_initial_offset_ms;
     }
 

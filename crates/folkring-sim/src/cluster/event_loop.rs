@@ -62,7 +62,7 @@ impl Cluster {
         let offset_ms = self.clock_offsets_ms.get(&self.hosts[&node_id].machine_id).copied().unwrap_or(0)
             + self.network.time_source.offset_ms;
         if self.get_process(node_id).node.context.wall_clock == 0 {
-            self.network.time_source.record_initial_reading();
+            self.network.time_source.record_initial_reading(self.log.has_log_time);
         }
         let (now, wall_clock) = (self.now, self.get_true_time().saturating_add_signed(offset_ms));
         let process = self.get_process(node_id);
