@@ -152,6 +152,10 @@ impl WriteDecider<'_> {
                 _ => continue,
             };
             let refusal = match ExpiryTimes::new(observation.log_time, self.time_jump).classify_offer(state) {
+                // The jump may have ended in a newer map, and clients do not retry this refusal.
+                Expiry::Unconfirmed if self.read_revision.is_none() => {
+                    return Err(Decision::ReadRevision.into());
+                }
                 Expiry::Unconfirmed => Refusal::ExpiryUnconfirmed {
                     leg_index: matches!(operation, Operation::Propose(_)).then_some(index as u8),
                 },

@@ -1,9 +1,10 @@
 //! Forward jumps of all clocks that the elapsed time does not explain.
 
 use folkring_book::{
-    Effect, Offer, OfferStatus, OfferTerms, Operation, Proposal, Refusal, RejectionReason, WriteResult,
+    Effect, MemberId, Offer, OfferStatus, OfferTerms, Operation, Proposal, Put, Refusal, RejectionReason,
+    WriteResult,
 };
-use folkring_sim::{SECOND, Workload};
+use folkring_sim::{SECOND, Simulation, SimulationConfig, Workload};
 
 use super::{
     DAY_MS, YEAR_MS, assert_expiry_unconfirmed, assert_short_step_expires_no_offer, attempt_fill,
@@ -241,4 +242,46 @@ fn jump_is_a_problem_only_while_an_offer_expires_inside_it() {
         fixture.run_for(2 * SECOND);
         assert_eq!(count_problems(fixture, "confirm-time"), 1);
     });
+}
+
+#[test]
+fn put_is_not_refused_by_a_proxy_whose_map_has_an_ended_jump() {
+    let correct_clocks: fn(&mut Fixture) = |fixture| fixture.cluster.step_all_clocks(0);
+    for end_jump in [correct_clocks, confirm_time] {
+        run_configured_scenario(
+            // A proxy without a cache does not follow the log, which would bring the map.
+            |config| config.settings.proxy_cache_bytes = 0,
+            |fixture| {
+                let expires_at = Some(fixture.cluster.get_true_time() + 30 * DAY_MS);
+                let terms = OfferTerms { expires_at, ..Workload::create_terms(MemberId(999), 1) };
+                let put = Operation::Put(Box::new(Put { offer_key: "key".into(), terms, ..Put::default() }));
+                fixture.commit_operation(put.clone());
+                step_running_clocks(fixture, YEAR_MS);
+                let request = fixture.workload.create_request(put);
+                let refusal = WriteResult::Refused(Refusal::ExpiryUnconfirmed { leg_index: None });
+                assert_eq!(fixture.execute_write(&request, None), refusal);
+
+                end_jump(fixture);
+                fixture.wait_until("the jump has ended", |simulation| {
+                    simulation.cluster.map.extension.time_jump.is_none()
+                });
+                assert_ne!(fixture.execute_write(&request, None), refusal);
+            },
+        );
+    }
+}
+
+#[test]
+fn first_start_has_no_earlier_time_and_so_no_jump() {
+    let mut simulation = Simulation::new(SimulationConfig::new(0, 3, 3));
+    simulation.cluster.step_all_clocks(YEAR_MS);
+    simulation.wait_until_healthy();
+    let request_indexes = simulation.submit_expiring_offers(1, 30 * SECOND, 0);
+    let Effect::Offer(offer) = expect_commit(simulation.wait_for_result(request_indexes[0])).effect else {
+        panic!("a post returned no offer")
+    };
+    simulation.run_for(SECOND);
+    let status = simulation.cluster.log.find_offer(offer.offer_id).unwrap().status;
+    assert_eq!((status, simulation.cluster.map.extension.time_jump), (OfferStatus::Expired, None));
+    simulation.recover_and_verify();
 }
