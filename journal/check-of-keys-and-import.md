@@ -50,7 +50,7 @@ It also expected `allow_reopen` to count for an offer that gets its key later. I
 | 2 | A spreadsheet rounded a member id of 19 digits, and the import posted the offers again for another member. | Fixed, except for a file with too few rounded digits to tell |
 | 3 | `1.123456789012`, saved as `1.123456789`, was a new offer. | Fixed |
 | 4 | An export that names keyed offers by their ids, as with a solver's token or the release's binary, doubled all of them. | Fixed; it is an error |
-| 5 | A cancel that arrives just after the last fill is acknowledged, but the next sync reopens the key. It happened twice in the races above. | Open: `known_issue_cancel_that_follows_the_last_fill_keeps_the_key_closed` |
+| 5 | A cancel that arrives just after the last fill is acknowledged, but the next sync reopens the key. It happened twice in the races above. | [Fixed](late-cancels.md), except for a cancel-all |
 | 6 | The fix of find 1 took a filled offer with another key for the row that has its `client_reference`, so that no sync posted that row. | Fixed for `--sync`. A plain import lists the row as closed. |
 
 The reproductions of the fixed finds passed with those fixes. A fourth run of the import's races, at `381ac39`, had no double offer and no wrong remainder, and showed find 5 three more times.

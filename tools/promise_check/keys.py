@@ -26,6 +26,8 @@ class Keys:
         # The offers of each key, oldest first, each after the revision at which it received the key.
         self.histories: dict[Key, list[tuple[int, int]]] = {}
         self.reopenable_offer_ids: set[int] = set()
+        # The keyed offers that a cancel without `allow_reopen` has named, whether they were open or closed.
+        self.cancelled_offer_ids: set[int] = set()
 
     def get_offer(self, key: Key, revision: int) -> Offer | None:
         offer_ids = [offer_id for since, offer_id in self.histories.get(key, []) if since <= revision]
@@ -63,12 +65,17 @@ class Keys:
     def record_cancel(self, cancel: Request) -> None:
         """Call it before the book applies `cancel`."""
         offer = self.book.histories[cancel.arguments["offer_id"]][-1]
-        if (cancel.body or {}).get("allow_reopen") and offer.status == "OPEN" and offer.offer_key:
+        if cancel.kind != "cancel" or not offer.offer_key:
+            return
+        if not (cancel.body or {}).get("allow_reopen"):
+            self.cancelled_offer_ids.add(offer.offer_id)
+        elif offer.status == "OPEN":
             self.reopenable_offer_ids.add(offer.offer_id)
 
     def is_reopened(self, put: Request, closed: Offer) -> bool:
         body = put.body or {}
         is_cancelled = closed.status == "CANCELLED" and closed.offer_id not in self.reopenable_offer_ids
+        is_cancelled |= closed.offer_id in self.cancelled_offer_ids
         return bool(body.get("reopen") or (body.get("reopen_unless_cancelled") and not is_cancelled))
 
     def apply_put(self, put: Request, revision: int, new_offer_id: int) -> str:

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 use crate::limits::{MAX_CLIENT_REFERENCE_BYTES, MAX_OFFER_KEY_BYTES};
 use crate::varint::take_varint;
-use crate::{Good, MemberId, OfferIdentity, Slot};
+use crate::{Good, MemberId, OfferId, OfferIdentity, Slot};
 
 const EQUAL_LABELS_MARKER: u8 = 0xfe;
 const DISTINCT_LABELS_MARKER: u8 = 0xff;
@@ -37,9 +37,18 @@ impl KeyHash {
     pub fn new(member_id: MemberId, offer_key: &[u8]) -> Self {
         let mut input = SmallVec::<[u8; 8 + MAX_OFFER_KEY_BYTES]>::from_slice(&member_id.0.to_le_bytes());
         input.extend_from_slice(offer_key);
-        let hash = blake3::keyed_hash(b"folkring: the key of an offer, 1", &input);
+        Self::from_hash(blake3::keyed_hash(b"folkring: the key of an offer, 1", &input), member_id.slot())
+    }
+
+    /// The hash under which the late cancels of `offer_id` are stored. It differs from that of every key.
+    pub fn for_late_cancels(offer_id: OfferId) -> Self {
+        let hash = blake3::keyed_hash(b"folkring: an offer's late cancel", &offer_id.0.to_le_bytes());
+        Self::from_hash(hash, offer_id.slot())
+    }
+
+    fn from_hash(hash: blake3::Hash, slot: Slot) -> Self {
         let (words, _) = hash.as_bytes().as_chunks::<8>();
-        Self { high: u64::from_le_bytes(words[0]), low: u64::from_le_bytes(words[1]), slot: member_id.slot() }
+        Self { high: u64::from_le_bytes(words[0]), low: u64::from_le_bytes(words[1]), slot }
     }
 
     /// `identity` starts with an encoded [`OfferIdentity`]. Returns `None` if that has no key.

@@ -36,12 +36,12 @@ pub enum Reopen {
 }
 
 impl Reopen {
-    /// `is_reopenable` says that a [`crate::Operation::ReopenableCancel`] has caused `status`.
+    /// `is_reopenable` says that no cancel keeps the offer's key closed.
     pub fn replaces_offer(self, status: OfferStatus, is_reopenable: bool) -> bool {
         match (self, status) {
             (Self::Never, _) | (_, OfferStatus::Open) => false,
-            (Self::UnlessCancelled, OfferStatus::Cancelled) => is_reopenable,
-            _ => true,
+            (Self::UnlessCancelled, _) => is_reopenable,
+            (Self::Always, _) => true,
         }
     }
 }

@@ -69,6 +69,8 @@ pub enum StateOperation {
     ReopenableCancel,
     /// Leaves a closed offer unchanged.
     Put(StatePut),
+    /// A `Cancel` of an offer with a key. If the offer is already closed, it is a *late cancel*, which keeps the key closed.
+    KeyedCancel,
 }
 
 /// Appends the postcard encoding of the three values. Most offers need one byte for each.
@@ -138,6 +140,7 @@ impl OfferState {
             StateOperation::Post => next.terms_version = revision,
             StateOperation::Cancel
             | StateOperation::ReopenableCancel
+            | StateOperation::KeyedCancel
             | StateOperation::Expire
             | StateOperation::Put(_)
                 if !self.is_open() =>
@@ -148,7 +151,9 @@ impl OfferState {
                 self.check_open(log_time)?;
                 return self.apply_put(&put, revision);
             }
-            StateOperation::Cancel | StateOperation::ReopenableCancel => next.status = OfferStatus::Cancelled,
+            StateOperation::Cancel | StateOperation::ReopenableCancel | StateOperation::KeyedCancel => {
+                next.status = OfferStatus::Cancelled
+            }
             StateOperation::Expire if self.is_due_to_expire(log_time) => next.status = OfferStatus::Expired,
             StateOperation::Expire => return Ok(None),
             StateOperation::Edit(edit) => {

@@ -3,6 +3,9 @@
 //! A key's record changes when a put creates or adopts an offer, which the window of ids records, and when that offer closes,
 //! which the window of offers shows. After either, the put is validated again. After a fill or an edit it is applied to the
 //! newest state instead, so that it does not lose on a busy offer.
+//!
+//! The record of a closed offer changes only when a put replaces that offer or a late cancel names it. A cancel brings no key, so
+//! all of those use the fingerprint [`folkring_keys::IdKey::for_closed_offer`].
 
 use folkring_book::{Revision, StateOperation};
 use folkring_keys::{Decision, KeyKind, ResolvedOffer};

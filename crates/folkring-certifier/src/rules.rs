@@ -184,6 +184,9 @@ impl Certifier {
                 self.edits.record_edit(self.revision, replaced_terms, field_versions)
             }
             KeyKind::Put { offer_key, terms, .. } => self.record_put(offer_key, terms.into(), &offers[0]),
+            KeyKind::Cancel { .. } if offers[0].is_late_cancel() => {
+                self.window.record_id(IdKey::for_closed_offer(offers[0].candidate.offer_id))
+            }
             _ => {}
         }
         Ok(())
@@ -299,9 +302,10 @@ impl Certifier {
             (KeyKind::Edit { replaced_terms }, _) => replaced_terms,
             _ => PartialTerms::default(),
         };
-        // An identity that was validated before an adoption may lack the key.
-        let may_lack_key =
-            own_terms.identity.is_some() && offer.candidate.validated_at < self.last_adoption_revision;
+        // A validation from before an adoption lacks the key. An identity needs it, and so does the cancel of a closed offer.
+        let needs_key = own_terms.identity.is_some()
+            || !offer.is_changed && offer.candidate.operation == StateOperation::Cancel;
+        let may_lack_key = needs_key && offer.candidate.validated_at < self.last_adoption_revision;
         if may_lack_key || batch.inherited_bytes >= MAX_INHERITED_BYTES {
             return Err(Decision::Revalidate);
         }

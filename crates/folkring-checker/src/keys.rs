@@ -23,7 +23,9 @@ fn build_key(put: &Put) -> Key {
 pub(crate) fn get_key_owner(operation: &Operation) -> Option<u64> {
     match operation {
         Operation::Put(put) => Some(put.terms.member_id),
-        Operation::ReopenableCancel { member_id, .. } => Some(*member_id),
+        Operation::Cancel { member_id, .. } | Operation::ReopenableCancel { member_id, .. } => {
+            Some(*member_id)
+        }
         _ => None,
     }
 }
@@ -38,6 +40,11 @@ pub(crate) struct Keys {
     reopenable_offer_ids: FxHashSet<u64>,
     /// The offers that such a cancel may have closed while they had a key.
     possibly_reopenable_offer_ids: FxHashSet<u64>,
+    /// The keyed offers that an acknowledged cancel without `allow_reopen` has found closed.
+    late_cancel_offer_ids: FxHashSet<u64>,
+    /// The offers that such a cancel may have found closed and with a key.
+    possible_late_cancel_offer_ids: FxHashSet<u64>,
+    /// The offers that a put has shown open.
     keyed_offer_ids: FxHashSet<u64>,
 }
 
@@ -50,6 +57,7 @@ impl Keys {
                 Operation::ReopenableCancel { offer_id, .. } => {
                     keys.possibly_reopenable_offer_ids.insert(offer_id)
                 }
+                Operation::Cancel { offer_id, .. } => keys.possible_late_cancel_offer_ids.insert(offer_id),
                 _ => false,
             };
         }
@@ -72,6 +80,15 @@ impl Keys {
                 }
                 Ok(())
             }
+            Operation::Cancel { offer_id, .. } => {
+                if book.get_offer(offer_id).is_none_or(|offer| offer.status != Status::Open) {
+                    self.possible_late_cancel_offer_ids.insert(offer_id);
+                    if book.get_offer(offer_id).is_some() {
+                        self.late_cancel_offer_ids.extend(self.keyed_offer_ids.get(&offer_id));
+                    }
+                }
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
@@ -84,7 +101,7 @@ impl Keys {
         let is_complete =
             self.has_all_requests && book.has_whole_feed && !self.unresolved_keys.contains(&key);
         let known_id = self.offer_ids.insert(key, offer_id);
-        self.keyed_offer_ids.insert(offer_id);
+        self.keyed_offer_ids.extend((state.status == Status::Open).then_some(offer_id));
         let previous_id = known_id.or(put.adopt_offer_id.filter(|_| is_complete));
         let is_created = state.version == commit.revision && book.get_offer(offer_id).is_none();
         if let Some(previous_id) = previous_id.filter(|&previous_id| previous_id != offer_id) {
@@ -129,22 +146,26 @@ impl Keys {
             let expected = apply_put(offer_id, offer, put, offer.version)?;
             require!(offer.has_terms(&expected.terms), LostWrite, "offer {offer_id} has kept other terms");
         } else {
-            let must_reopen = is_reopened(put, offer, self.reopenable_offer_ids.contains(&offer_id));
+            let may_have_late_cancel =
+                !self.has_all_requests || self.possible_late_cancel_offer_ids.contains(&offer_id);
+            let must_reopen =
+                is_reopened(put, offer, self.reopenable_offer_ids.contains(&offer_id), may_have_late_cancel);
             require!(!must_reopen, LostWrite, "the put has not reopened the key of offer {offer_id}");
         }
         Ok(())
     }
 
     fn may_reopen(&self, put: &Put, offer_id: u64, offer: &Offer) -> bool {
-        is_reopened(put, offer, self.possibly_reopenable_offer_ids.contains(&offer_id))
+        let has_late_cancel = self.late_cancel_offer_ids.contains(&offer_id);
+        is_reopened(put, offer, self.possibly_reopenable_offer_ids.contains(&offer_id), has_late_cancel)
     }
 }
 
 /// Whether `put` replaces the closed `offer`. `allows_reopen` is the field of the cancel that closed it.
-fn is_reopened(put: &Put, offer: &Offer, allows_reopen: bool) -> bool {
+fn is_reopened(put: &Put, offer: &Offer, allows_reopen: bool, has_late_cancel: bool) -> bool {
     match put.reopen {
         Reopen::Never => false,
-        Reopen::UnlessCancelled => offer.status != Status::Cancelled || allows_reopen,
+        Reopen::UnlessCancelled => !has_late_cancel && (offer.status != Status::Cancelled || allows_reopen),
         Reopen::Always => true,
     }
 }

@@ -16,7 +16,7 @@ use crate::event::{Attempt, Commit, Operation, Partition, Read, Status, Transact
 use crate::feed::ReferenceFeed;
 use crate::generations::GenerationStart;
 use crate::history::{Location, Recording};
-use crate::keys::{Keys, get_key_owner};
+use crate::keys::Keys;
 use crate::reads::{ReadIndex, check_reads};
 use crate::report::{Report, ViolationKind};
 use crate::requests::{
@@ -305,7 +305,9 @@ fn track_attempt(book: &mut Book, attempt: &Attempt) {
     if let Operation::CancelAll { member_id } = attempt.operation {
         book.track_member(member_id);
     }
-    get_key_owner(&attempt.operation).into_iter().for_each(|member_id| book.track_member(member_id));
+    if let Operation::Put(put) = &attempt.operation {
+        book.track_member(put.terms.member_id);
+    }
 }
 
 /// Verifies that `operation` was valid, and that the transaction and the result are its whole effect.

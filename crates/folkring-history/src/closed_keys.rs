@@ -8,6 +8,8 @@
 //! key    = slot, 48 bits of the hash, the complement of the revision of the offer's post
 //! fields = the other half of the hash, revision - version, status, is_reopenable
 //! ```
+//!
+//! A late cancel of an offer has an entry of the same kind under [`KeyHash::for_late_cancels`], with its own revision in the key.
 
 use std::ops::ControlFlow;
 
@@ -59,7 +61,8 @@ pub fn read_closed_key(index: &HistoryView, search_key: HistoryKey) -> Result<Op
                 status: OfferStatus::ALL[status as usize],
                 ..OfferState::default()
             };
-            let (revision, is_reopenable) = (Revision(entry.revision), is_reopenable != 0);
+            let revision = Revision(entry.revision);
+            let is_reopenable = is_reopenable != 0 || state.status != OfferStatus::Cancelled;
             ControlFlow::Break(KeyRecord { revision, offer_id, state, is_reopenable, terms: None })
         }
         _ => ControlFlow::Continue(()),

@@ -214,6 +214,15 @@ impl<'a> EntryWriter<'a> {
         self.closed_keys.push(build_search_key(key));
     }
 
+    /// Records that a cancel has named the keyed offer `offer_id` after it had closed.
+    pub fn insert_late_cancel(&mut self, offer_id: OfferId) {
+        // The cancel's revision replaces that of the post, so that repeated cancels have distinct entries.
+        let entry_id = OfferId::new(self.revision, offer_id.slot());
+        let state =
+            OfferState { version: self.revision, status: OfferStatus::Cancelled, ..OfferState::default() };
+        self.insert_closed_key(KeyHash::for_late_cancels(offer_id), entry_id, &state, false);
+    }
+
     /// `proposal_id` is an encoded `RequestId`, or `None` for an owner's fill.
     pub fn insert_fill(&mut self, fill: &Fill, proposal_id: Option<&[u8]>, neighbours: Option<Neighbours>) {
         let spend = Spend { offer_id: fill.offer_id, version: fill.version, quantity: fill.give_quantity };

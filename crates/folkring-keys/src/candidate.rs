@@ -18,6 +18,11 @@ const FINGERPRINT_BITS: u32 = 20;
 pub struct IdKey(pub u32);
 
 impl IdKey {
+    /// Stands for the key of the closed offer `offer_id`. The puts that find this offer, and its late cancels, conflict on it.
+    pub fn for_closed_offer(offer_id: OfferId) -> Self {
+        Self::new(offer_id.slot(), offer_id.post_revision().0 as u32)
+    }
+
     #[inline(always)]
     pub fn new(slot: Slot, fingerprint: u32) -> Self {
         Self(u32::from(slot.0) << FINGERPRINT_BITS | fingerprint & ((1 << FINGERPRINT_BITS) - 1))
@@ -209,6 +214,12 @@ impl ResolvedOffer {
         Ok(())
     }
 
+    /// Whether the applied operation was a cancel without `allow_reopen` of a keyed offer that was already closed.
+    #[inline(always)]
+    pub fn is_late_cancel(&self) -> bool {
+        !self.is_changed && matches!(self.candidate.operation, StateOperation::KeyedCancel)
+    }
+
     /// Replaces the operation by the expiry of the offer, which is open and due.
     pub fn apply_expiry(&mut self, revision: Revision) {
         let CandidateOffer { state, operation, .. } = &mut self.candidate;
@@ -257,10 +268,12 @@ fn assert_valid_change(offer_id: OfferId, state: &OfferState, next: &OfferState)
 /// rejection depends on the time: the expiry of a due offer is logged first, and the next validation finds it closed.
 #[inline(always)]
 pub fn select_offer_time(times: &ExpiryTimes, offer: &CandidateOffer) -> Result<UnixMillis, Expiry> {
-    use StateOperation::{Cancel, Expire, Post, ReopenableCancel};
+    use StateOperation::{Cancel, Expire, KeyedCancel, Post, ReopenableCancel};
     match (times.classify_offer(&offer.state), &offer.operation) {
         (Expiry::Due, Expire) => Ok(times.log_time),
-        (Expiry::Pending, _) | (_, Post | Cancel | ReopenableCancel | Expire) => Ok(times.confirmed_time),
+        (Expiry::Pending, _) | (_, Post | Cancel | KeyedCancel | ReopenableCancel | Expire) => {
+            Ok(times.confirmed_time)
+        }
         (expiry, _) => Err(expiry),
     }
 }

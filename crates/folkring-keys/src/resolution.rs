@@ -126,10 +126,14 @@ impl<'a> Resolution<'a, '_> {
             }
             CandidateKind::OwnerFill => Detail::OwnerFill,
             CandidateKind::Cancel { .. } => {
-                let ResolvedOffer { candidate, is_changed, .. } = &self.offers[0];
+                let offer @ ResolvedOffer { candidate, is_changed, .. } = &self.offers[0];
                 let is_reopenable =
                     *is_changed && matches!(candidate.operation, StateOperation::ReopenableCancel);
-                Detail::Cancel { offer_id: candidate.offer_id, is_reopenable }
+                Detail::Cancel {
+                    offer_id: candidate.offer_id,
+                    is_reopenable,
+                    is_late: offer.is_late_cancel(),
+                }
             }
             CandidateKind::CloseOffers => Detail::CloseOffers,
             CandidateKind::Loop { body } => Detail::Loop { body },

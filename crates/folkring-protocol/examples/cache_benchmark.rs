@@ -97,7 +97,7 @@ impl Generator {
             let (detail, change_count) = match kind {
                 0..37 => (Detail::Terms(terms), 0),
                 37..56 => (Detail::Terms(terms), 1),
-                56..67 => (Detail::Cancel { offer_id: OfferId(0), is_reopenable: false }, 1),
+                56..67 => (Detail::Cancel { offer_id: OfferId(0), is_reopenable: false, is_late: false }, 1),
                 67..75 => (Detail::OwnerFill, 1),
                 _ => (Detail::Loop { body: &[] }, self.random.random_range(3..8)),
             };

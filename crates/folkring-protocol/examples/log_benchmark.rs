@@ -49,7 +49,9 @@ fn append_transaction(writer: &mut TransactionWriter, random: &mut ChaCha8Rng, r
     let (detail, change_count) = match kind {
         0..19 => (Detail::Terms(terms), 1),
         19..21 => (Detail::OwnerFill, 1),
-        21..25 => (Detail::Cancel { offer_id: OfferId(START << 12), is_reopenable: false }, 1),
+        21..25 => {
+            (Detail::Cancel { offer_id: OfferId(START << 12), is_reopenable: false, is_late: false }, 1)
+        }
         _ => (Detail::Loop { body: &[1; 96][..28 + 6 * leg_count as usize] }, leg_count),
     };
     let is_post = kind < 13;

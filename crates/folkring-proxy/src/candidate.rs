@@ -60,7 +60,12 @@ impl RequestState {
             }
             Operation::Edit { offer_id, ref edit, .. } => (offer_id, StateOperation::Edit(edit.state)),
             Operation::Fill { offer_id, quantity, .. } => (offer_id, StateOperation::OwnerFill { quantity }),
-            Operation::Cancel { offer_id, .. } => (offer_id, StateOperation::Cancel),
+            Operation::Cancel { offer_id, .. } => match &self.observations[1].answer {
+                Answer::Offer { identity, .. } if !identity.offer_key.is_empty() => {
+                    (offer_id, StateOperation::KeyedCancel)
+                }
+                _ => (offer_id, StateOperation::Cancel),
+            },
             Operation::ReopenableCancel { offer_id, .. } => (offer_id, StateOperation::ReopenableCancel),
             Operation::Put(_) | Operation::CancelAll { .. } | Operation::Propose(_) => {
                 unreachable!("{operation:?} does not name one offer")

@@ -13,7 +13,7 @@ use folkring_book::{
     Effect, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, Operation, Put, PutResult, Rejection,
     RejectionCause, Revision, StateOperation, StatePut, UnixMillis, Wants, WriteResult,
 };
-use folkring_keys::Patch;
+use folkring_keys::{IdKey, Patch};
 use folkring_wire::batch::LoggedRequest;
 use folkring_wire::certification::{CandidateKind, CandidateOffer, CandidateWriter, EncodedTerms};
 use folkring_wire::codec::append_value;
@@ -62,8 +62,8 @@ fn find_offer<'a>(put: &Put, request: &'a RequestState) -> Result<Option<FoundOf
     if !identity.offer_key.is_empty() {
         return Err(reject(RejectionCause::OfferHasOtherKey).with_state(&state));
     }
-    let terms = Some((identity, wants));
-    Ok(Some(FoundOffer { offer_id, state, terms, is_reopenable: false, is_adoption: true }))
+    let (terms, is_reopenable) = (Some((identity, wants)), state.status != OfferStatus::Cancelled);
+    Ok(Some(FoundOffer { offer_id, state, terms, is_reopenable, is_adoption: true }))
 }
 
 fn select_step<'a>(put: &Put, request: &'a RequestState) -> Result<Step<'a>, Rejection> {
@@ -197,7 +197,10 @@ pub(crate) fn append_put(
     let identity_length = body.len();
     append_value(body, &wants);
     let (identity, wants) = body.split_at(identity_length);
-    let key_fingerprint = put.compute_key_hash().low as u32;
+    let key_fingerprint = match &get_key_observation(request).answer {
+        Answer::Key(record) if !record.state.is_open() => IdKey::for_closed_offer(record.offer_id).0,
+        _ => put.compute_key_hash().low as u32,
+    };
     let [has_other_identity, has_other_wants] = match select_step(put, request) {
         Ok(Step::Apply(offer)) => offer.compare_terms(put),
         _ => [false; 2],

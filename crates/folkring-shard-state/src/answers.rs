@@ -201,19 +201,20 @@ impl ShardState {
         if let Some(record) = self.offers.find_keyed_offer(key) {
             let (offer_id, state) = (record.offer_id(), record.to_state());
             let terms = reopen.map(|_| decode_terms(record.get_encoded_terms()));
-            let record = KeyRecord { revision: state.version, offer_id, state, is_reopenable: false, terms };
+            let record = KeyRecord { revision: state.version, offer_id, state, is_reopenable: true, terms };
             return Answer::Key(Box::new(record));
         }
-        let search_key = build_search_key(key);
-        let index @ Some(_) = self.history.select_candidates(search_key, None) else {
-            return Answer::KeyAbsent;
+        let mut record = match self.find_closed_key(key) {
+            Answer::Key(record) => record,
+            answer => return answer,
         };
-        let mut record =
-            match self.loader.request_value(search_key, IdCandidates { index, ..Default::default() }) {
-                Some(LoadedValue::ClosedKey(record)) => record,
-                Some(_) => return Answer::KeyAbsent,
-                None => return Answer::Loading,
-            };
+        if reopen == Some(Reopen::UnlessCancelled) && record.is_reopenable {
+            match self.find_closed_key(KeyHash::for_late_cancels(record.offer_id)) {
+                Answer::Key(cancel) => (record.revision, record.is_reopenable) = (cancel.revision, false),
+                Answer::KeyAbsent => {}
+                answer => return answer,
+            }
+        }
         if reopen.is_some_and(|reopen| !reopen.replaces_offer(record.state.status, record.is_reopenable)) {
             let check = Check::Offer(record.offer_id);
             let recent_answer = self.find_record(check).map(|offer| build_offer_answer(check, offer, 0));
@@ -226,6 +227,19 @@ impl ShardState {
             }
         }
         Answer::Key(record)
+    }
+
+    /// Returns `Key` with the latest entry of `key` in the id index, `KeyAbsent` or `Loading`.
+    fn find_closed_key(&mut self, key: KeyHash) -> Answer {
+        let search_key = build_search_key(key);
+        let index @ Some(_) = self.history.select_candidates(search_key, None) else {
+            return Answer::KeyAbsent;
+        };
+        match self.loader.request_value(search_key, IdCandidates { index, ..Default::default() }) {
+            Some(LoadedValue::ClosedKey(record)) => Answer::Key(record),
+            Some(_) => Answer::KeyAbsent,
+            None => Answer::Loading,
+        }
     }
 
     /// Whether any history from `revision` on has left the memtables.

@@ -148,6 +148,11 @@ fn apply_changes(
             writer.insert_closed_key(key, offer_id, &state, false);
         }
     }
+    if let Detail::Cancel { offer_id, is_late: true, .. } = transaction.detail
+        && slots.contains(offer_id.slot())
+    {
+        writer.insert_late_cancel(offer_id);
+    }
     let cleared_loop = match transaction.detail {
         Detail::Loop { body } if !writer.skips_data => Some(EncodedLoop::new(body)),
         _ => None,

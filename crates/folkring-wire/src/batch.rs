@@ -160,6 +160,8 @@ pub enum Detail<'a> {
         offer_id: OfferId,
         /// A `ReopenableCancel` has closed the offer.
         is_reopenable: bool,
+        /// A `KeyedCancel` has found the offer closed.
+        is_late: bool,
     },
     /// A cancel-all or an expiry, with any number of changes.
     CloseOffers,

@@ -103,12 +103,12 @@ pub enum Answer {
 /// The latest offer of a key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeyRecord {
-    /// The offer's version, or the later revision at which a put adopted the closed offer.
+    /// The offer's version, or the later revision at which a put adopted the closed offer or a late cancel named it.
     pub revision: Revision,
     pub offer_id: OfferId,
     /// Without `terms`, only its `version` and `status` count.
     pub state: OfferState,
-    /// A `ReopenableCancel` has closed the offer.
+    /// No cancel keeps the key closed. Late cancels count only in the answer for `Reopen::UnlessCancelled`.
     pub is_reopenable: bool,
     /// `None` for a lookup, for a closed offer that the put replaces, and for one that retention has deleted.
     pub terms: Option<(OfferIdentity, Wants)>,

@@ -35,13 +35,16 @@ impl HistoryBuilder {
         self.commit_put(put.clone(), &Operation::Post(put.terms));
     }
 
-    /// Commits a transaction without a change, whose result is `offer_id`.
     fn commit_empty_put(&mut self, put: Put, offer_id: u64) {
+        self.commit_unchanged_offer(Operation::Put(put.into()), offer_id);
+    }
+
+    /// Commits a transaction without a change, whose result is `offer_id`.
+    fn commit_unchanged_offer(&mut self, operation: Operation, offer_id: u64) {
         let offer = Some(self.offers[&offer_id].clone());
         self.revision += 1;
         let commit = Commit { revision: self.revision, offer, fills: Vec::new() };
-        let received_at_us =
-            self.record_attempt(Operation::Put(put.into()), Outcome::Committed(commit)).received_at_us;
+        let received_at_us = self.record_attempt(operation, Outcome::Committed(commit)).received_at_us;
         let transaction = Transaction {
             subscriber_id: 0,
             received_at_us,
@@ -117,6 +120,24 @@ fn detects_key_that_stays_closed_although_the_put_reopens_it() {
             builder.commit_empty_put(create_put(10, reopen), 1);
         });
     }
+}
+
+#[test]
+fn requires_that_a_late_cancel_keeps_the_key_closed() {
+    let cancel_late = |builder: &mut HistoryBuilder| {
+        builder.commit_operation(Operation::Fill { offer_id: 1, member_id: 1, quantity: 10 });
+        builder.commit_unchanged_offer(CANCEL, 1);
+    };
+    assert_detected(DuplicateKey, |builder| {
+        cancel_late(builder);
+        builder.commit_creating_put(create_put(10, Reopen::UnlessCancelled));
+    });
+    let mut builder = HistoryBuilder::with_keyed_offer();
+    cancel_late(&mut builder);
+    builder.commit_empty_put(create_put(10, Reopen::UnlessCancelled), 1);
+    builder.commit_creating_put(create_put(10, Reopen::Always));
+    let report = check_events(&Header::default(), &builder.events);
+    assert!(report.is_passed(), "{report}");
 }
 
 #[test]

@@ -187,7 +187,7 @@ impl Generator {
                 }]);
                 Some(Detail::OwnerFill)
             }
-            StateOperation::Cancel => Some(Detail::Cancel { offer_id, is_reopenable: false }),
+            StateOperation::Cancel => Some(Detail::Cancel { offer_id, is_reopenable: false, is_late: false }),
             _ => None,
         };
         self.log_trader_write(version, offer, detail);

@@ -1,6 +1,6 @@
 //! Compares the results of puts and of lookups by key with the committed log, which also shows the puts that no client saw.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use folkring_book::{
     Commit, CompactString, Effect, MemberId, Offer, OfferChange, OfferId, OfferStatus, Operation, Put,
@@ -20,13 +20,20 @@ struct KeyModel<'a> {
     offers: BTreeMap<Key, Vec<(Revision, OfferId)>>,
     /// The keyed offers that a cancel with `allow_reopen` has closed.
     reopenable_offer_ids: Vec<OfferId>,
+    /// The first revision at which a cancel without `allow_reopen` has found each keyed offer closed.
+    cancel_revisions: BTreeMap<OfferId, Revision>,
 }
 
 impl<'a> KeyModel<'a> {
     /// Requires that a key receives an offer only after its previous one has closed, and that an offer keeps its key.
     fn new(simulation: &'a Simulation) -> Self {
         let log = &simulation.cluster.log;
-        let mut model = Self { log, offers: BTreeMap::new(), reopenable_offer_ids: Vec::new() };
+        let mut model = Self {
+            log,
+            offers: BTreeMap::new(),
+            reopenable_offer_ids: Vec::new(),
+            cancel_revisions: BTreeMap::new(),
+        };
         for logged in &log.transactions {
             let written =
                 if let [OfferChange::Whole(offer)] = &logged.changes[..] { Some(offer) } else { None };
@@ -52,6 +59,19 @@ impl<'a> KeyModel<'a> {
                 model.reopenable_offer_ids.push(offer_id);
             }
         }
+        let cancels = HashMap::<_, _>::from_iter(simulation.clients.requests.iter().filter_map(|state| {
+            let Operation::Cancel { offer_id, .. } = state.request.operation else { return None };
+            Some((state.request.compute_key(), offer_id))
+        }));
+        for logged in log.transactions.iter().filter(|logged| logged.changes.is_empty()) {
+            if let Some(&offer_id) = logged.request_key.and_then(|key| cancels.get(&key))
+                && model
+                    .find_version(offer_id, logged.revision)
+                    .is_some_and(|offer| !offer.offer_key.is_empty())
+            {
+                model.cancel_revisions.entry(offer_id).or_insert(logged.revision);
+            }
+        }
         model
     }
 
@@ -72,8 +92,12 @@ impl<'a> KeyModel<'a> {
             assert_eq!(put.adopt_offer_id, None, "{put:?} has succeeded without its offer");
             return (PutResult::Created, None);
         };
-        let is_cancelled =
-            offer.status == OfferStatus::Cancelled && !self.reopenable_offer_ids.contains(&offer.offer_id);
+        let is_cancelled = offer.status == OfferStatus::Cancelled
+            && !self.reopenable_offer_ids.contains(&offer.offer_id)
+            || self
+                .cancel_revisions
+                .get(&offer.offer_id)
+                .is_some_and(|&cancelled_at| cancelled_at <= revision);
         let quantity = if put.quantity_is_remaining { offer.remaining_quantity() } else { offer.quantity };
         let is_equal = (
             quantity,

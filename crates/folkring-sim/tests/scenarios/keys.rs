@@ -5,7 +5,7 @@ use folkring_book::{
     Effect, MemberId, Offer, OfferStatus, OfferTerms, Operation, Put, PutResult, Reopen, WriteRequest,
 };
 use folkring_gateway::ReadRequest;
-use folkring_sim::{MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig, Workload};
+use folkring_sim::{MILLISECOND, MessageFate, RequestIndex, SECOND, Simulation, SimulationConfig, Workload};
 use folkring_wire::admin::AdminCommand;
 use folkring_wire::{Message, Role, ShardId};
 
@@ -40,7 +40,7 @@ impl Fixture {
         self.expect_put(self.build_put(offer_key, reopen), expected)
     }
 
-    /// Creates an open key, one that was closed twice, and one that has adopted a closed offer.
+    /// Creates an open key, one that was closed twice, one that has adopted a closed offer, and one with late cancels.
     fn create_keys(&mut self) {
         let member_id = self.get_key_owner();
         self.expect_key("open", Reopen::Never, PutResult::Created);
@@ -55,12 +55,27 @@ impl Fixture {
             Put { adopt_offer_id, ..self.build_put("adopted", Reopen::Never) },
             PutResult::Closed,
         );
+        let offer_id = self.create_filled_key("late").offer_id;
+        self.commit_operation(Operation::Cancel { member_id, offer_id });
+        self.commit_operation(Operation::Cancel { member_id, offer_id });
+    }
+
+    fn create_filled_key(&mut self, offer_key: &str) -> Offer {
+        let offer = self.expect_key(offer_key, Reopen::Never, PutResult::Created);
+        let Offer { member_id, offer_id, quantity, .. } = offer;
+        self.commit_operation(Operation::Fill { member_id, offer_id, quantity });
+        offer
+    }
+
+    fn submit_operation(&mut self, operation: Operation) -> RequestIndex {
+        let (request, gateway) = (self.workload.create_request(operation), self.gateways[0]);
+        self.submit_write(&request, Some(gateway))
     }
 
     #[track_caller]
     fn assert_keys_are_kept(&mut self) {
         self.expect_key("open", Reopen::Never, PutResult::Unchanged);
-        for offer_key in ["closed", "adopted"] {
+        for offer_key in ["closed", "adopted", "late"] {
             self.expect_key(offer_key, Reopen::UnlessCancelled, PutResult::Closed);
         }
     }
@@ -95,6 +110,94 @@ fn concurrent_puts_create_one_offer_across_a_failover() {
             );
         });
     }
+}
+
+/// The counts of stripes and of cache partitions of an inline layout and of a wide one.
+const LAYOUTS: [(usize, usize); 2] = [(0, 0), (2, 2)];
+
+#[test]
+fn late_cancel_and_concurrent_reopening_take_effect_in_revision_order() {
+    for (stripe_count, partition_count) in LAYOUTS {
+        let configure = |config: &mut SimulationConfig| config.set_wide_layout(stripe_count, partition_count);
+        let mut put_results = std::collections::BTreeSet::new();
+        run_configured_scenario(configure, |fixture| {
+            for index in 0..24 {
+                let offer_key = format!("key-{index}");
+                let Offer { member_id, offer_id, .. } = fixture.create_filled_key(&offer_key);
+                // The replica then has the key's entry in memory, so the put needs one validation.
+                fixture.expect_key(&offer_key, Reopen::Never, PutResult::Closed);
+                let put = Operation::Put(Box::new(fixture.build_put(&offer_key, Reopen::UnlessCancelled)));
+                let mut operations = [Operation::Cancel { member_id, offer_id }, put];
+                operations.rotate_left(index % 2);
+                let request_indexes = operations.map(|operation| {
+                    fixture.run_for(index as u64 / 2 * MILLISECOND / 4);
+                    fixture.submit_operation(operation)
+                });
+                let mut commits = request_indexes.map(|index| expect_commit(fixture.wait_for_result(index)));
+                commits.rotate_left(index % 2);
+                let [cancel, put] = commits;
+                let expected =
+                    if cancel.revision < put.revision { PutResult::Closed } else { PutResult::Created };
+                assert!(
+                    matches!(put.effect, Effect::Put(result, _) if result == expected),
+                    "{put:?} and {cancel:?}"
+                );
+                put_results.insert(expected);
+            }
+        });
+        assert_eq!(put_results.len(), 2, "only one order has occurred");
+    }
+}
+
+/// Each cancel is validated while its offer is open, and with an adoption also before the offer has its key.
+#[test]
+fn cancel_that_loses_to_the_last_fill_keeps_the_key_closed() {
+    for (stripe_count, partition_count) in LAYOUTS {
+        let configure = |config: &mut SimulationConfig| config.set_wide_layout(stripe_count, partition_count);
+        let mut late_counts = [0; 2];
+        run_configured_scenario(configure, |fixture| {
+            for (index, is_adoption) in [false, true].repeat(4).into_iter().enumerate() {
+                let mut put = fixture.build_put(&format!("key-{index}"), Reopen::Never);
+                let creation = match is_adoption {
+                    true => Operation::Post(put.terms.clone()),
+                    false => Operation::Put(Box::new(put.clone())),
+                };
+                let (Effect::Offer(offer) | Effect::Put(_, offer)) = fixture.commit_operation(creation)
+                else {
+                    panic!("the result has no offer");
+                };
+                let Offer { member_id, offer_id, quantity, .. } = offer;
+                put.adopt_offer_id = is_adoption.then_some(offer_id);
+                let request_indexes = [
+                    Operation::Put(Box::new(put.clone())),
+                    Operation::Fill { member_id, offer_id, quantity },
+                    Operation::Cancel { member_id, offer_id },
+                ]
+                .map(|operation| fixture.submit_operation(operation));
+                let [first_put, ..] = request_indexes.map(|index| fixture.wait_for_result(index));
+                if !matches!(expect_commit(first_put).effect, Effect::Put(PutResult::Closed, _)) {
+                    let closed =
+                        fixture.expect_put(Put { reopen: Reopen::UnlessCancelled, ..put }, PutResult::Closed);
+                    late_counts[usize::from(is_adoption)] += u32::from(closed.status == OfferStatus::Filled);
+                }
+            }
+        });
+        assert!(!late_counts.contains(&0), "a kind of late cancel has not occurred: {late_counts:?}");
+    }
+}
+
+#[test]
+fn late_cancel_survives_a_failover_and_the_loss_of_the_log() {
+    run_scenario(|fixture| {
+        fixture.create_keys();
+        fixture.change_leader();
+        fixture.assert_keys_are_kept();
+        let sequencers = fixture.cluster.list_nodes(Role::Sequencer);
+        fixture.cycle_cluster_power();
+        lose_log(fixture, &sequencers);
+        recover_from_shards(fixture);
+        fixture.assert_keys_are_kept();
+    });
 }
 
 #[test]

@@ -188,10 +188,12 @@ fn decode_detail<'a>(mut bytes: &'a [u8], kind: u8, changes: &[Change]) -> Detai
         }
         LOOP => Detail::Loop { body: bytes },
         OWNER_FILL => Detail::OwnerFill,
-        CANCEL => Detail::Cancel {
-            offer_id: changes.first().map_or_else(|| decode_value(bytes), |change| change.offer_id),
-            is_reopenable: !changes.is_empty() & !bytes.is_empty(),
-        },
+        CANCEL => {
+            let offer_id =
+                changes.first().map_or_else(|| OfferId(take_varint(&mut bytes)), |change| change.offer_id);
+            let (has_change, has_flag) = (!changes.is_empty(), !bytes.is_empty());
+            Detail::Cancel { offer_id, is_reopenable: has_flag & has_change, is_late: has_flag & !has_change }
+        }
         PUT => Detail::UnchangedOffer { is_adoption: bytes[0] != 0, offer: &bytes[1..] },
         CLOSE_OFFERS => Detail::CloseOffers,
         REJECTION => Detail::Rejection(decode_value(bytes)),

@@ -224,7 +224,10 @@ fn append_detail(buffer: &mut Vec<u8>, detail: &Detail, first_change: Option<Cha
             buffer.extend_from_slice(wants);
         }
         Detail::Loop { body } => buffer.extend_from_slice(body),
-        Detail::Cancel { offer_id, .. } if first_change.is_none() => append_varints(buffer, [offer_id.0]),
+        Detail::Cancel { offer_id, is_late, .. } if first_change.is_none() => {
+            append_varints(buffer, [offer_id.0]);
+            buffer.extend(is_late.then_some(1));
+        }
         Detail::Cancel { is_reopenable: true, .. } => buffer.push(1),
         Detail::UnchangedOffer { offer, is_adoption } => {
             buffer.push(is_adoption.into());

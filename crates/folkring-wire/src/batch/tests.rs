@@ -73,7 +73,7 @@ fn draw_transaction<'a>(
         1 => (Detail::Terms(terms), &offer_ids[..1]),
         2 => (Detail::OwnerFill, &offer_ids[..1]),
         3 => (
-            Detail::Cancel { offer_id: offer_ids[0], is_reopenable: false },
+            Detail::Cancel { offer_id: offer_ids[0], is_reopenable: false, is_late: false },
             &offer_ids[..random.random_range(0..2)],
         ),
         4 => (Detail::CloseOffers, &offer_ids[..draw_number(random) as usize % 200]),

@@ -97,16 +97,33 @@ fn closed_key_is_reopened_only_as_the_put_allows() {
     api.expect_put(&path, unless_cancelled, "CREATED");
 }
 
-/// Only the transaction that closes an offer records whether its key may be reopened.
 #[test]
-#[should_panic(expected = "the put reopened the key after its owner's cancel")]
-fn known_issue_cancel_that_follows_the_last_fill_keeps_the_key_closed() {
-    let (api, (_, path)) = (Api::for_admin(), allocate_key());
-    let offer = api.expect_put(&path, json!({}), "CREATED");
-    api.change_offer(&offer, "fill", json!({ "quantity": 100 })).expect_success();
-    api.change_offer(&offer, "cancel", json!({})).expect_success();
-    let result = api.put_offer(&path, json!({ "reopen_unless_cancelled": true })).expect_success();
-    assert_eq!(result["put_result"], "CLOSED", "the put reopened the key after its owner's cancel");
+fn cancel_of_a_closed_offer_keeps_its_key_closed() {
+    let (api, unless_cancelled) = (Api::for_admin(), json!({ "reopen_unless_cancelled": true }));
+    for status in ["FILLED", "CANCELLED", "EXPIRED"] {
+        let (_, path) = allocate_key();
+        let offer = api.expect_put(&path, json!({}), "CREATED");
+        match status {
+            "FILLED" => api.change_offer(&offer, "fill", json!({ "quantity": 100 })),
+            "CANCELLED" => api.change_offer(&offer, "cancel", json!({ "allow_reopen": true })),
+            _ => api.put_offer(&path, json!({ "expires_at": "2001-01-01T00:00:00Z" })),
+        }
+        .expect_success();
+        let closed = api.expect_put(&path, json!({}), "CLOSED");
+        assert_eq!(closed["status"], status);
+        let dry_run = json!({ "reopen_unless_cancelled": true, "dry_run": true });
+        api.expect_put(&path, dry_run.clone(), "CREATED");
+        for fields in [json!({}), json!({}), json!({ "allow_reopen": true })] {
+            assert_eq!(api.change_offer(&offer, "cancel", fields).expect_success()["offer"], closed);
+            assert_eq!(api.expect_put(&path, unless_cancelled.clone(), "CLOSED"), closed);
+            api.expect_put(&path, dry_run.clone(), "CLOSED");
+        }
+        // A cancel of an earlier offer does not concern the key.
+        let next = api.expect_put(&path, json!({ "reopen": true }), "CREATED");
+        api.change_offer(&next, "fill", json!({ "quantity": 100 })).expect_success();
+        api.change_offer(&offer, "cancel", json!({})).expect_success();
+        api.expect_put(&path, unless_cancelled.clone(), "CREATED");
+    }
 }
 
 #[test]

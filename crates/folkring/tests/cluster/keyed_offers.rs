@@ -12,7 +12,7 @@ fn build_path(offer_key: &str) -> String {
     format!("/v1/members/7/offers/{offer_key}")
 }
 
-/// Creates an open, a cancelled, a reopenable and a reopened key whose names start with `prefix`.
+/// Creates an open, a cancelled, a reopenable and a reopened key, and one with a late cancel, whose names start with `prefix`.
 fn create_keys(api: &Api, prefix: &str) {
     let put_key =
         |name: &str, fields| api.put_offer(&build_path(&format!("{prefix}-{name}")), fields).expect_success();
@@ -23,10 +23,13 @@ fn create_keys(api: &Api, prefix: &str) {
         let offer = put_key(name, json!({ "reopen": true }))["offer"].take();
         api.change_offer(&offer, "cancel", json!({ "allow_reopen": allow_reopen })).expect_success();
     }
+    let offer = put_key("filled", json!({}))["offer"].take();
+    api.change_offer(&offer, "fill", json!({ "quantity": 100 })).expect_success();
+    api.change_offer(&offer, "cancel", json!({})).expect_success();
 }
 
-fn read_keys(api: &Api, prefix: &str) -> [(Value, Value); 4] {
-    ["open", "cancelled", "reopenable", "reopened"].map(|name| {
+fn read_keys(api: &Api, prefix: &str) -> [(Value, Value); 5] {
+    ["open", "cancelled", "reopenable", "reopened", "filled"].map(|name| {
         let path = build_path(&format!("{prefix}-{name}"));
         let mut result = api
             .put_offer(&path, json!({ "reopen_unless_cancelled": true, "dry_run": true }))
@@ -45,7 +48,10 @@ fn restore_keeps_the_keys_of_its_snapshot_and_of_its_log() {
     create_keys(&api, "log");
     let (expected, revision) =
         (["snapshot", "log"].map(|prefix| read_keys(&api, prefix)), api.get_revision());
-    assert_eq!(expected[0].each_ref().map(|key| &key.0), ["UNCHANGED", "CLOSED", "CREATED", "CLOSED"]);
+    assert_eq!(
+        expected[0].each_ref().map(|key| &key.0),
+        ["UNCHANGED", "CLOSED", "CREATED", "CLOSED", "CLOSED"]
+    );
     api.put_offer(&build_path("late"), json!({})).expect_success();
     api.post("/v1/members/7/cancel-all", json!({ "request_id": "late" })).expect_success();
     wait_until_archived(&cluster, location);

@@ -124,3 +124,18 @@ fn keys_decide_after_the_retention_has_removed_their_offers() {
     import_rows(&cluster, &rows, "--sync").unwrap();
     assert_eq!(list_remainders(&api), ["filled 5"]);
 }
+
+#[test]
+fn sync_does_not_reopen_an_offer_that_its_owner_cancelled_after_the_last_fill() {
+    let cluster = start_cluster();
+    let (api, rows) = (Api::for_gateway(&cluster, 0), format_rows(&[("late", 10)]));
+    import_rows(&cluster, &rows, "--sync").unwrap();
+    let offer = get_keyed_offer(&api, "late");
+    fill_offer(&api, &offer, 10);
+    cancel_offer(&api, &offer);
+    for options in ["--sync --dry-run", "--sync"] {
+        let report = import_rows(&cluster, &rows, options).unwrap();
+        assert_eq!(report["closed_offers"][0]["status"], "FILLED", "{options}: {report}");
+    }
+    assert!(list_remainders(&api).is_empty());
+}
