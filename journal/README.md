@@ -122,6 +122,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [solver-search](solver-search.md) | Rank edges by estimated prices, with a beam search on a live book and an exhaustive one on a quiet book. |
 | [compact-feed](compact-feed.md) | Bit-packing beats Zstandard on small frames, and subscribers are woken in rounds. |
 | [keyed-offers](keyed-offers.md) | Give offers keys that the leader certifies. |
+| [late-cancels](late-cancels.md) | How a cancel of a closed offer keeps its key closed without carrying the key. |
 | [import-on-keys](import-on-keys.md) | The import on keyed offers, which replaces that of csv-import: adoption, sync, changed references and speed. |
 | [neighbours-of-fills](neighbours-of-fills.md) | Store the neighbours in new fills, and join them for old ones. |
 | [member-events](member-events.md) | One dispatcher for 10,000 members' streams. |

@@ -109,3 +109,10 @@ A third cluster had 80 generators with one core. The builds were `--release` and
 
 **The standing alternatives show no gain without a fault, and 40 ms is missed.** The runs of one build differ by more than the builds do. `client_network` still leads the slowest loops, by 15 to 25 ms.
 The simulator had predicted that: an ordinary stall ends before a copy returns.
+
+On one machine with 32 cores, all these changes together cost scale 1 nothing that four alternating pairs of 20 s could show. The host took less time from the new runs, so their lower p99 is no gain either.
+
+| Commit | Cleared p99 in ms | Servers' CPU s per million requests | Seconds that the virtual CPUs waited |
+|---|---|---|---|
+| `640ee5d` | 6.4, 5.4, 7.6, 6.5 | 112, 112, 112, 114 | 14, 6, 16, 11 |
+| `c9d08328` | 5.0, 4.8, 5.3, 5.6 | 112, 112, 113, 114 | 2, 1, 4, 3 |

@@ -16,6 +16,9 @@ The [journal](../README.md) has the design decisions.
 | [stale-book](stale-book.md) | A stale book answered without notice |
 | [vanished-clients](vanished-clients.md) | Event streams of a vanished host stayed open for 942 s |
 | [until-idle-under-steady-writes](until-idle-under-steady-writes.md) | A search with `until_idle` never ended under steady writes |
+| [put-after-an-ended-jump](put-after-an-ended-jump.md) | A put was refused for a time jump that had ended |
+| [first-start-with-fast-clocks](first-start-with-fast-clocks.md) | The simulator expected a time jump at a cluster's first start |
+| [rebuild-beyond-the-simulator-timeout](rebuild-beyond-the-simulator-timeout.md) | A rebuild took longer than the simulator waits |
 | [endless-backlog](endless-backlog.md) | A proxy's backlog never ended when the path had become longer |
 
 ## Release 0.2.0
@@ -157,7 +160,7 @@ Release 0.2.0 is commit `4081e11`. Each entry says who found the bug, how it sho
 | [reference-log-projections](reference-log-projections.md) | Five seeds in which a version went backward |
 | [refused-restore-epoch](refused-restore-epoch.md) | A refused restore used up an epoch |
 | [refused-restore-probe](refused-restore-probe.md) | A refused restore marked a mount point as an archive |
-| [rejections-for-a-revoked-token](rejections-for-a-revoked-token.md) | A gateway that lags rejects a revoked token's proposal instead of refusing it |
+| [rejections-for-a-revoked-token](rejections-for-a-revoked-token.md) | A gateway that lagged rejected a revoked token's proposal instead of refusing it |
 | [removals-after-a-key-rotation](removals-after-a-key-rotation.md) | A key rotation made clients forget removed machines |
 | [removed-machine-certificates](removed-machine-certificates.md) | Clients trusted a removed machine |
 | [removed-nodes-fill-a-disk](removed-nodes-fill-a-disk.md) | The directories of removed nodes filled a returning machine's disk |
