@@ -116,3 +116,5 @@ On one machine with 32 cores, all these changes together cost scale 1 nothing th
 |---|---|---|---|
 | `640ee5d` | 6.4, 5.4, 7.6, 6.5 | 112, 112, 112, 114 | 14, 6, 16, 11 |
 | `c9d08328` | 5.0, 4.8, 5.3, 5.6 | 112, 112, 113, 114 | 2, 1, 4, 3 |
+
+At five times the rates, with the book of scale 1, three pairs showed no difference either. `640ee5d` had p99s of 75, 157 and 37 ms, and `6cdbdd4a` of 45, 47 and 72. Both took 27 to 29 CPU s per million requests.
