@@ -8,6 +8,7 @@ mod removed_machine;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use folkring_client::{Connector, v1};
 use folkring_deployment::directory::{ClientAccess, ClusterDirectory};
@@ -17,11 +18,13 @@ use folkring_host::machine::ProcessTable;
 use folkring_host::status::{ClusterState, ClusterStatus, NodeStatus};
 use serde_json::{Value, json};
 
-use crate::api::{Api, TIMEOUT, allocate_id, parse_u64, wait_until};
+use crate::api::{Api, TIMEOUT, parse_u64, wait_until};
 use crate::support::*;
 use crate::workload::Workload;
 
 const PORTS_PER_MACHINE: u16 = 100;
+/// Starts above the addresses of the role driver's tests.
+static NEXT_ADDRESS_BYTE: AtomicU8 = AtomicU8::new(100);
 
 /// Each host has its own copy of the bundle and its own data directory.
 struct Hosts {
@@ -40,7 +43,7 @@ impl Hosts {
     fn create_with_command(command: &str) -> Self {
         // A loopback address of its own keeps this cluster's ports apart from those of concurrent tests.
         let [.., high, low] = std::process::id().to_be_bytes();
-        let address = Ipv4Addr::new(127, high | 1, low, 1 + (allocate_id() % 250) as u8);
+        let address = Ipv4Addr::new(127, high | 1, low, NEXT_ADDRESS_BYTE.fetch_add(1, Ordering::Relaxed));
         let is_free =
             |&first: &u16| (first..first + 400).all(|port| TcpListener::bind((address, port)).is_ok());
         let base_port = (10_000..16_000).step_by(400).find(is_free).unwrap();

@@ -86,6 +86,8 @@ async fn calls_in_flight_with_a_revoked_token_are_repeated_with_its_replacement(
 
     let new_token = create_token();
     cluster.inject_fault(ALL_MACHINES, Fault::Pause).unwrap();
+    // A process can still answer just after its signal, and would rightly refuse the old token.
+    while tokio::time::timeout(std::time::Duration::from_millis(200), client.get_revision()).await.is_ok() {}
     let replace_token = async {
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         std::fs::write(&token_file, new_token).unwrap();
