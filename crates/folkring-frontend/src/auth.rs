@@ -13,6 +13,7 @@ use axum::http::{HeaderMap, header};
 use folkring_api::Timestamp;
 use folkring_api::v1::{self, Reason};
 use folkring_book::{MemberId, Subject};
+use folkring_feed::visibility::Visibility;
 use folkring_host::token::{Claims, Role, Verifier};
 use folkring_wire::map::{Authorization, TokenIdentity, compute_fingerprint};
 use parking_lot::RwLock;
@@ -146,6 +147,14 @@ impl Caller {
 
     pub fn is_solver(&self) -> bool {
         self.claims.role == Role::Solver
+    }
+
+    pub fn select_visibility(&self, include_client_references: bool) -> Visibility {
+        if include_client_references && !self.is_solver() {
+            Visibility::WithReferences
+        } else {
+            Visibility::WithoutReferences
+        }
     }
 
     pub fn can_monitor(&self) -> bool {

@@ -20,6 +20,12 @@ pub struct ApiError {
     pub message: String,
 }
 
+impl From<folkring_feed::InvalidArgument> for ApiError {
+    fn from(error: folkring_feed::InvalidArgument) -> Self {
+        Self::invalid_argument(error.0)
+    }
+}
+
 impl ApiError {
     pub fn new(reason: Reason, message: impl Into<String>) -> Self {
         Self { reason, message: truncate_text(message.into(), MAX_MESSAGE_BYTES) }

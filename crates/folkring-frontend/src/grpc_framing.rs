@@ -11,6 +11,8 @@ use axum::response::Response;
 use bytes::{Buf, Bytes, BytesMut};
 use folkring_api::MAX_REQUEST_BYTES;
 use folkring_api::v1::Reason;
+pub use folkring_feed::grpc_message::encode_message;
+use folkring_feed::grpc_message::{HEADER_BYTES, encode_header};
 use futures::{Stream, StreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
@@ -20,24 +22,8 @@ use crate::error::{ApiError, ApiResult};
 use crate::fleets::BufferReservation;
 use crate::json::{BODY_TIMEOUT, create_body_timeout_error};
 
-pub const HEADER_BYTES: usize = 5;
 /// Well below the 4 MiB that gRPC clients accept by default.
 const TARGET_MESSAGE_BYTES: usize = 1 << 20;
-
-pub fn encode_header(message_length: usize) -> [u8; HEADER_BYTES] {
-    let mut header = [0; HEADER_BYTES];
-    header[1..]
-        .copy_from_slice(&u32::try_from(message_length).expect("a message is below 4 GiB").to_be_bytes());
-    header
-}
-
-pub fn encode_message(message: &impl Message) -> Bytes {
-    let message_length = message.encoded_len();
-    let mut framed = Vec::with_capacity(HEADER_BYTES + message_length);
-    framed.extend(encode_header(message_length));
-    message.encode_raw(&mut framed);
-    framed.into()
-}
 
 /// Sends framed `messages` until they end or fail, and then the status.
 pub fn create_response(messages: impl Stream<Item = ApiResult<Bytes>> + Send + 'static) -> Response {

@@ -19,7 +19,6 @@ mod core_link;
 mod error;
 mod feed;
 mod fleets;
-mod goods_filter;
 mod grpc;
 mod grpc_framing;
 mod http;
@@ -41,7 +40,6 @@ mod statistics;
 mod tick_feedback;
 mod timing;
 mod token_clock;
-mod visibility;
 mod writes;
 
 use std::sync::Arc;

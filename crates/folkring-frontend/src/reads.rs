@@ -8,6 +8,7 @@ use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::v1::{self, Reason};
 use folkring_book::limits::MAX_REQUEST_ID_BYTES;
 use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision, Want, check_offer_key};
+use folkring_feed::goods_filter::GoodsFilter;
 use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_wire::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
 
@@ -15,7 +16,6 @@ use crate::Service;
 use crate::auth::Caller;
 use crate::background::Urgency;
 use crate::error::{ApiError, ApiResult};
-use crate::goods_filter::GoodsFilter;
 use crate::page_token::PageToken;
 
 const DEFAULT_PAGE_SIZE: u32 = 1000;

@@ -16,6 +16,8 @@ use async_stream::try_stream;
 use bytes::Bytes;
 use folkring_api::{CONCURRENT_SNAPSHOT_PART_COUNT, v1};
 use folkring_book::{Revision, SLOT_COUNT, Slot};
+use folkring_feed::encoding::Encoding;
+use folkring_feed::goods_filter::GoodsFilter;
 use folkring_gateway::{PageKey, ReadError, ReadResponse, exchanges_pages};
 use folkring_wire::batch::CommittedBatch;
 use folkring_wire::query::{ColumnChunk, Scan, ScanItems, ScanTable};
@@ -28,10 +30,7 @@ use crate::Service;
 use crate::auth::Caller;
 use crate::background::measure_step;
 use crate::error::{ApiError, ApiResult};
-use crate::feed::encoding::Encoding;
-use crate::goods_filter::GoodsFilter;
 use crate::metrics::GaugeGuard;
-use crate::visibility::Visibility;
 
 const SLOTS_PER_RANGE: u32 = 8;
 const RANGE_COUNT: u32 = SLOT_COUNT as u32 / SLOTS_PER_RANGE;
@@ -122,7 +121,7 @@ impl Service {
         let encoding = Encoding::parse(request.encoding)?;
         let guards =
             (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.snapshot_stream_count));
-        let visibility = Visibility::for_caller(&caller, request.include_client_references);
+        let visibility = caller.select_visibility(request.include_client_references);
         self.confirm_caller(&caller).await?;
         let (revision, start_time) = (self.select_revision(&request).await?, Instant::now());
         let is_shared = request.minimum_revision.is_some();

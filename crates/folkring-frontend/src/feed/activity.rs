@@ -7,16 +7,16 @@ use std::sync::Arc;
 
 use folkring_api::v1::{self, Reason};
 use folkring_book::{Receipt, Revision, Subject};
+use folkring_feed::frame::Frame;
+use folkring_feed::visibility::Visibility;
 use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_statistics::RECENT_LOOP_COUNT;
 use folkring_wire::batch::CommittedBatch;
 use rustc_hash::FxHashMap;
 
-use super::frame::Frame;
 use crate::Service;
 use crate::auth::Caller;
 use crate::error::ApiResult;
-use crate::visibility::Visibility;
 
 const RETAINED_BATCH_COUNT: usize = 64;
 const LISTED_LOOP_COUNT: usize = 8;

@@ -1,7 +1,7 @@
 //! The stream of one member's changes.
 //!
 //! A stream reads the member's open offers at its position, and then the feed's frames until it is current. From there the
-//! [dispatcher](super::member_dispatcher) supplies it. If it falls behind, it begins again at its position.
+//! [dispatcher](folkring_feed::member_dispatcher) supplies it. If it falls behind, it begins again at its position.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +10,9 @@ use async_stream::try_stream;
 use bytes::Bytes;
 use folkring_api::{ChangeEvent, v1};
 use folkring_book::{MemberId, OfferChange, OfferId, OfferStatus, Revision};
+use folkring_feed::frame::{FeedFormat, get_version, write_event};
+use folkring_feed::member_dispatcher::{InboxId, track_change};
+use folkring_feed::visibility::Visibility;
 use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_wire::query::{OfferSelection, Scan, ScanItems, ScanTable};
 use futures::Stream;
@@ -17,15 +20,12 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-use super::frame::{FeedFormat, get_version, write_event};
-use super::member_dispatcher::{InboxId, track_change};
 use super::subscription::Subscription;
 use crate::Service;
 use crate::auth::Caller;
 use crate::error::ApiResult;
 use crate::grpc_framing::encode_message;
 use crate::metrics::GaugeGuard;
-use crate::visibility::Visibility;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const OFFERS_PER_PAGE: u32 = 1_000;

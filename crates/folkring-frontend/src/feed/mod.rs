@@ -6,29 +6,25 @@
 //! dropped that position too.
 
 mod activity;
-mod backlog_cache;
-mod conversion_cache;
-pub mod encoding;
-mod fan_out;
-mod frame;
-mod frame_interval;
-mod member_dispatcher;
 mod member_events;
 mod publisher;
-mod ring;
 mod subscription;
 
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
+use bytes::Bytes;
 use folkring_book::Revision;
+pub use folkring_feed::frame::FeedFormat;
+use folkring_feed::frame::write_event;
+use folkring_feed::{backlog_cache, conversion_cache, fan_out, member_dispatcher, ring};
 use folkring_gateway::BatchSummary;
 use folkring_wire::batch::CommittedBatch;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
-pub use self::frame::{FeedFormat, encode_error_event};
 pub use self::publisher::publish_frames;
+use crate::error::ApiError;
 
 const MAX_CONCURRENT_LOG_READS: usize = 4;
 /// Further streams of members wait before their first reads, so that thousands do not exceed `max_pending_reads`.
@@ -42,6 +38,12 @@ pub enum LogEvent {
         summary: BatchSummary,
         load_percent: u8,
     },
+}
+
+pub fn encode_error_event(error: &ApiError) -> Bytes {
+    let mut text = Vec::new();
+    write_event(&mut text, format_args!("event: error"), &error.to_write_result());
+    text.into()
 }
 
 pub struct Feed {

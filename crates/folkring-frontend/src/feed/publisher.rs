@@ -5,16 +5,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use folkring_book::Revision;
+use folkring_feed::frame::{FeedFormat, Frame, FrameBuilder};
+use folkring_feed::frame_interval::{FrameInterval, MAX_FRAME_INTERVAL};
+use folkring_feed::visibility::Visibility;
 use folkring_gateway::BatchSummary;
 use folkring_wire::batch::CommittedBatch;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::LogEvent;
-use super::frame::{FeedFormat, Frame, FrameBuilder};
-use super::frame_interval::{FrameInterval, MAX_FRAME_INTERVAL};
 use crate::Service;
-use crate::visibility::Visibility;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The first heartbeat after a change comes early, so that a subscriber can soon tell an idle feed from a hung one.

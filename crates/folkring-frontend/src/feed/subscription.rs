@@ -12,22 +12,21 @@ use async_stream::try_stream;
 use bytes::Bytes;
 use folkring_api::v1::{self, Reason};
 use folkring_book::Revision;
+use folkring_feed::backlog_cache::BacklogFrame;
+use folkring_feed::frame::{FeedFormat, Frame, FrameBuilder};
+use folkring_feed::goods_filter::GoodsFilter;
+use folkring_feed::ring::{Lookup, Ring};
 use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_wire::batch::CommittedBatch;
 use futures::Stream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::backlog_cache::BacklogFrame;
-use super::frame::{FeedFormat, Frame, FrameBuilder};
-use super::ring::{Lookup, Ring};
 use crate::Service;
 use crate::auth::Caller;
 use crate::background::measure_step;
 use crate::error::{ApiError, ApiResult};
-use crate::goods_filter::GoodsFilter;
 use crate::metrics::GaugeGuard;
-use crate::visibility::Visibility;
 
 /// A subscriber that is further behind than this is catching up.
 const MAX_LIVE_LAG: Duration = Duration::from_secs(1);
@@ -62,7 +61,7 @@ impl Service {
         let filter = GoodsFilter::parse(&request.goods)?;
         let guards =
             (self.fleets.admit_stream(&caller.fleet)?, GaugeGuard::new(&self.metrics.feed_stream_count));
-        let visibility = Visibility::for_caller(&caller, request.include_client_references);
+        let visibility = caller.select_visibility(request.include_client_references);
         self.confirm_caller(&caller).await?;
         let mut subscription = Subscription::open(
             self.clone(),

@@ -6,14 +6,13 @@
 use bytes::Bytes;
 use folkring_api::v1;
 use folkring_book::{OfferChange, Revision};
+use folkring_feed::encoding::{Encoding, decode_block};
+use folkring_feed::goods_filter::GoodsFilter;
+use folkring_feed::grpc_message::encode_header;
+use folkring_feed::visibility::Visibility;
 use folkring_wire::query::ColumnChunk;
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint};
-
-use crate::feed::encoding::{Encoding, decode_block};
-use crate::goods_filter::GoodsFilter;
-use crate::grpc_framing::encode_header;
-use crate::visibility::Visibility;
 
 /// A range with fewer offers, in a single chunk, is not forwarded.
 const MIN_FORWARDED_OFFER_COUNT: u32 = 64;

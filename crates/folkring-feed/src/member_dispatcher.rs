@@ -11,8 +11,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::frame::get_version;
-use super::ring::{Lookup, Ring};
+use crate::frame::get_version;
+use crate::ring::{Lookup, Ring};
 use crate::visibility::Visibility;
 
 /// A stream that leaves changes unread for this long loses them, and reads them from the feed when it continues. So all

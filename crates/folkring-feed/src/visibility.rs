@@ -5,8 +5,6 @@ use bytes::Bytes;
 use folkring_api::columns::compact::Encoder;
 use folkring_wire::query::ColumnChunk;
 
-use crate::auth::Caller;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Visibility {
     WithoutReferences,
@@ -14,14 +12,6 @@ pub enum Visibility {
 }
 
 impl Visibility {
-    pub fn for_caller(caller: &Caller, include_client_references: bool) -> Self {
-        if include_client_references && !caller.is_solver() {
-            Self::WithReferences
-        } else {
-            Self::WithoutReferences
-        }
-    }
-
     pub fn select_columns(self, chunk: ColumnChunk) -> Bytes {
         match self {
             Self::WithoutReferences => chunk.columns.slice(..chunk.public_length),

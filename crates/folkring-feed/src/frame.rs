@@ -11,10 +11,9 @@ use folkring_wire::batch::{CommittedBatch, Transaction};
 use prost::Message;
 use rustc_hash::FxHashSet;
 
-use crate::error::ApiError;
-use crate::feed::encoding::{Encoding, decode_block};
+use crate::encoding::{Encoding, decode_block};
 use crate::goods_filter::GoodsFilter;
-use crate::grpc_framing::{HEADER_BYTES, encode_message};
+use crate::grpc_message::{HEADER_BYTES, encode_message};
 use crate::visibility::{Encodings, Visibility};
 
 /// Keeps a frame below the 4 MiB that gRPC clients accept by default.
@@ -174,23 +173,17 @@ impl Frame {
     }
 }
 
-pub(super) fn get_version(change: &OfferChange) -> Revision {
+pub fn get_version(change: &OfferChange) -> Revision {
     match change {
         OfferChange::Whole(offer) => offer.version,
         OfferChange::Progress { version, .. } => *version,
     }
 }
 
-pub(super) fn write_event(text: &mut Vec<u8>, first_line: std::fmt::Arguments, data: &impl serde::Serialize) {
+pub fn write_event(text: &mut Vec<u8>, first_line: std::fmt::Arguments, data: &impl serde::Serialize) {
     write!(text, "{first_line}\ndata: ").expect("writing to a Vec cannot fail");
     serde_json::to_writer(&mut *text, data).expect("events hold only valid enum values and times");
     text.extend(b"\n\n");
-}
-
-pub fn encode_error_event(error: &ApiError) -> Bytes {
-    let mut text = Vec::new();
-    write_event(&mut text, format_args!("event: error"), &error.to_write_result());
-    text.into()
 }
 
 pub struct FrameBuilder {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use folkring_book::Revision;
 use tokio::time::Instant;
 
-use super::frame::Frame;
+use crate::frame::Frame;
 
 const MAX_RING_BYTES: usize = 256 << 20;
 /// Beyond this size a frame is retained only for a limited time, so that a cluster with little load stays small.
@@ -98,8 +98,8 @@ mod tests {
     use folkring_book::{OfferId, OfferStatus};
     use folkring_wire::batch::{Change, Detail, Transaction};
 
-    use super::super::frame::FrameBuilder;
     use super::*;
+    use crate::frame::FrameBuilder;
     use crate::visibility::Visibility;
 
     /// Each of the frame's two transactions changes three offers.

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use folkring_api::{columns, v1};
 use folkring_book::OfferChange;
 
-use crate::error::{ApiError, ApiResult};
+use crate::InvalidArgument;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Encoding {
@@ -15,11 +15,11 @@ pub enum Encoding {
 }
 
 impl Encoding {
-    pub fn parse(number: i32) -> ApiResult<Self> {
+    pub fn parse(number: i32) -> Result<Self, InvalidArgument> {
         match v1::Encoding::try_from(number) {
             Ok(v1::Encoding::Compact) => Ok(Self::Compact),
             Ok(v1::Encoding::Columns | v1::Encoding::Unspecified) => Ok(Self::Columns),
-            Err(_) => Err(ApiError::invalid_argument(format!("encoding {number} is not COLUMNS or COMPACT"))),
+            Err(_) => Err(InvalidArgument(format!("encoding {number} is not COLUMNS or COMPACT"))),
         }
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use folkring_book::Revision;
 use rustc_hash::FxHashMap;
 
-use super::frame::{FeedFormat, Frame};
+use crate::frame::{FeedFormat, Frame};
 use crate::visibility::Visibility;
 
 const MAX_CACHE_BYTES: usize = 16 << 20;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use folkring_book::{Revision, UnixMillis};
 use tokio::time::Instant;
 
-use super::frame::Frame;
+use crate::frame::Frame;
 
 const MAX_CACHE_BYTES: usize = 32 << 20;
 /// The cache is emptied after this time without an insert, or when it is full.

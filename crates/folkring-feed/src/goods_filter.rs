@@ -6,16 +6,16 @@
 use folkring_api::MAX_FILTER_GOOD_COUNT;
 use folkring_book::{Good, Offer, OfferChange};
 
-use crate::error::{ApiError, ApiResult};
+use crate::InvalidArgument;
 
 /// The goods in ascending order.
 pub struct GoodsFilter(Vec<Good>);
 
 impl GoodsFilter {
     /// Returns `None` for an empty list, which selects every offer.
-    pub fn parse(goods: &[u32]) -> ApiResult<Option<Self>> {
+    pub fn parse(goods: &[u32]) -> Result<Option<Self>, InvalidArgument> {
         if goods.len() > MAX_FILTER_GOOD_COUNT {
-            return Err(ApiError::invalid_argument(format!(
+            return Err(InvalidArgument(format!(
                 "goods count {} exceeds {MAX_FILTER_GOOD_COUNT}",
                 goods.len()
             )));
