@@ -13,8 +13,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use folkring_api::MAX_RESPONSE_BYTES;
-use folkring_api::v1::Reason;
 use folkring_api::v1::clearing_house_client::ClearingHouseClient;
+use folkring_api::v1::{GatewayList, Reason};
 use folkring_tcp::{connect_to_any, resolve_host};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
@@ -106,9 +106,9 @@ impl Connector {
         Self { token: BearerToken(Credential::from_value(token, parse_token)), ..self.clone() }
     }
 
-    /// Refuses these machines' certificates in later handshakes. Returns whether one of them was accepted so far.
-    pub(crate) fn add_removed_machines(&self, machine_ids: &[u32]) -> bool {
-        matches!(self.verifier.get(), Some(Some(verifier)) if verifier.add_removed_machines(machine_ids))
+    /// Refuses the certificates of the machines that `list` has as removed in later handshakes. Returns whether one of them was accepted so far.
+    pub(crate) fn add_removed_machines(&self, list: &GatewayList) -> bool {
+        matches!(self.verifier.get(), Some(Some(verifier)) if verifier.add_removed_machines(list))
     }
 
     /// Creates a connection that stubs with different tokens can share.

@@ -3,6 +3,7 @@
 //! A cluster may have hundreds, so each client shuffles the list and reads from only the first few healthy ones.
 //! A gateway that fails moves to the end and gets no read until a probe succeeds.
 
+mod balancer;
 mod liveness;
 
 use std::collections::BTreeMap;
@@ -39,8 +40,10 @@ pub(crate) struct Gateway {
     pub received_byte_count: Arc<AtomicUsize>,
     pub event_connection: crate::member_events::EventConnection,
     is_configured: bool,
+    /// Whether the endpoint is the cluster's public one; see [`balancer`].
+    is_balancer: AtomicBool,
     is_healthy: AtomicBool,
-    /// Whether the cluster lists it, but not for reads.
+    /// Whether the cluster lists it, but not for reads, or lists only its public endpoint instead.
     is_reserved_for_writes: AtomicBool,
     latest_ping: Mutex<Option<Ping>>,
 }
@@ -56,6 +59,19 @@ impl Gateway {
 
     pub fn is_reserved_for_writes(&self) -> bool {
         self.is_reserved_for_writes.load(Ordering::Relaxed)
+    }
+
+    fn is_balancer(&self) -> bool {
+        self.is_balancer.load(Ordering::Relaxed)
+    }
+
+    fn mark_as_balancer(&self) {
+        self.is_balancer.store(true, Ordering::Relaxed);
+    }
+
+    /// The next read opens a new connection. Calls in progress keep the old one.
+    fn close_connection(&self) {
+        *lock_list(&self.stub) = None;
     }
 }
 
@@ -114,7 +130,7 @@ fn list_read_gateways(gateways: &[Arc<Gateway>]) -> impl Iterator<Item = &Arc<Ga
 impl GatewayPool {
     pub async fn connect(options: &ClientOptions) -> Result<Arc<Self>> {
         let pool = Self::create(options)?;
-        pool.discover_gateways().await?;
+        pool.discover_with_new_connections().await?;
         tokio::spawn(maintain_pool(Arc::downgrade(&pool)));
         Ok(pool)
     }
@@ -171,24 +187,35 @@ impl GatewayPool {
         let mut gateways = lock_list(&self.gateways);
         if gateways.iter().all(|gateway| gateway.endpoint != endpoint) {
             parse_endpoint(&endpoint)?;
-            let mut known_gateways = lock_list(&self.known_gateways);
-            let (index, stub) = (known_gateways.len(), Mutex::default());
-            let gateway = Arc::new(Gateway {
-                endpoint,
-                index,
-                stub,
-                received_byte_count: Arc::default(),
-                event_connection: Default::default(),
-                is_configured,
-                is_healthy: true.into(),
-                is_reserved_for_writes: false.into(),
-                latest_ping: Mutex::default(),
-            });
-            known_gateways.push(gateway.clone());
-            let position = rand::random_range(0..=gateways.len());
-            gateways.insert(position, gateway);
+            self.insert_gateway(&mut gateways, endpoint, is_configured);
         }
         Ok(())
+    }
+
+    fn insert_gateway(
+        &self,
+        gateways: &mut Vec<Arc<Gateway>>,
+        endpoint: Arc<str>,
+        is_configured: bool,
+    ) -> Arc<Gateway> {
+        let mut known_gateways = lock_list(&self.known_gateways);
+        let (index, stub) = (known_gateways.len(), Mutex::default());
+        let gateway = Arc::new(Gateway {
+            endpoint,
+            index,
+            stub,
+            received_byte_count: Arc::default(),
+            event_connection: Default::default(),
+            is_configured,
+            is_balancer: false.into(),
+            is_healthy: true.into(),
+            is_reserved_for_writes: false.into(),
+            latest_ping: Mutex::default(),
+        });
+        known_gateways.push(gateway.clone());
+        let position = rand::random_range(0..=gateways.len());
+        gateways.insert(position, gateway.clone());
+        gateway
     }
 
     /// Only a gateway can list the others, so this is the last resort when none is healthy.
@@ -200,7 +227,8 @@ impl GatewayPool {
     }
 
     async fn discover_gateways(&self) -> Result<()> {
-        let gateways = lock_list(&self.gateways).clone();
+        let mut gateways = lock_list(&self.gateways).clone();
+        gateways.sort_by_key(|gateway| !gateway.is_balancer());
         let mut calls = Vec::new();
         for (rank, gateway) in (1_u32..).zip(gateways) {
             calls.push(Box::pin(async move {
@@ -211,20 +239,27 @@ impl GatewayPool {
                     await_response(DISCOVERY_TIMEOUT, stub.list_gateways(v1::ListGatewaysRequest {})).await;
                 match response.map_err(|error| self.record_error(&gateway, error)) {
                     Err(error) if error.is_transient() => Err(error),
-                    definite_result => Ok(definite_result),
+                    definite_result => Ok((definite_result, gateway)),
                 }
             }));
         }
-        let list = select_ok(calls).await?.0?.into_inner();
+        let ((response, responder), _) = select_ok(calls).await?;
+        let mut list = response?.into_inner();
         crate::request_id::record_cluster_time(&list);
+        if !list.public_endpoint.is_empty()
+            && !self.can_use_public_endpoint(&list.public_endpoint, &responder).await
+        {
+            let v1::GatewayList { removed_machine_ids, first_machine_id, .. } = list;
+            list = v1::GatewayList { removed_machine_ids, first_machine_id, ..Default::default() };
+        }
         self.apply_list(&list);
         Ok(())
     }
 
     fn apply_list(&self, list: &v1::GatewayList) {
-        if self.connector.add_removed_machines(&list.removed_machine_ids) {
+        if self.connector.add_removed_machines(list) {
             // An open connection or a resumed TLS session is not verified again.
-            lock_list(&self.known_gateways).iter().for_each(|gateway| *lock_list(&gateway.stub) = None);
+            lock_list(&self.known_gateways).iter().for_each(|gateway| gateway.close_connection());
         }
         let index_gateways = || -> FxHashMap<Arc<str>, usize> {
             lock_list(&self.gateways)
@@ -240,7 +275,12 @@ impl GatewayPool {
         let indexes = index_gateways();
         let [listed, writers, readers] =
             [&list.endpoints, &list.write_endpoints, &list.read_endpoints].map(|endpoints| {
-                Vec::from_iter(endpoints.iter().filter_map(|url| indexes.get(url.as_str()).copied()))
+                match list.public_endpoint.as_str() {
+                    "" => {
+                        Vec::from_iter(endpoints.iter().filter_map(|url| indexes.get(url.as_str()).copied()))
+                    }
+                    public_endpoint => self.add_balancer_entries(public_endpoint),
+                }
             });
         let mut gateways = lock_list(&self.gateways);
         for gateway in
@@ -254,7 +294,8 @@ impl GatewayPool {
         let [writers, readers] = [writers, readers]
             .map(|preferred| if preferred.is_empty() { default.clone() } else { preferred });
         for gateway in gateways.iter() {
-            let is_reserved = listed.contains(&gateway.index) && !readers.contains(&gateway.index);
+            let is_known = listed.contains(&gateway.index) || !list.public_endpoint.is_empty();
+            let is_reserved = is_known && !readers.contains(&gateway.index);
             gateway.is_reserved_for_writes.store(is_reserved, Ordering::Relaxed);
         }
         all.retain(|index| !writers.contains(index));
@@ -348,6 +389,9 @@ impl GatewayPool {
 
     pub fn mark_unhealthy(&self, gateway: &Arc<Gateway>) {
         gateway.is_healthy.store(false, Ordering::Relaxed);
+        if gateway.is_balancer() {
+            gateway.close_connection();
+        }
         let mut gateways = lock_list(&self.gateways);
         if let Some(index) = gateways.iter().position(|other| Arc::ptr_eq(other, gateway)) {
             gateways[index..].rotate_left(1);

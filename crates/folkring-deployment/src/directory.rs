@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! admin.token   a token with the admin role
+//! balancer.pem  a certificate and its key for a load balancer, if the cluster has public names
 //! secrets/      the keys that sign certificates and tokens; no machine needs them
 //! bundle/       see [`folkring_host::bundle`]
 //! machine-N/    data and logs of a machine that runs from this directory
@@ -17,10 +18,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use folkring_host::addresses::list_endpoints;
+use folkring_host::addresses::list_client_endpoints;
 use folkring_host::bundle::{Bundle, ClusterConfig, SavedMap};
 use folkring_host::files::{
-    create_private_directory, read_text, sync_files, write_file, write_unsynced_file,
+    create_private_directory, read_text, remove_file, sync_files, write_file, write_unsynced_file,
 };
 use folkring_host::machine::Machine;
 use folkring_host::operator::Operator;
@@ -29,6 +30,7 @@ use folkring_host::token::{self, IssuedToken};
 use folkring_wire::{ClusterMap, MachineId};
 use uuid::Uuid;
 
+use crate::public_names::list_shared_names;
 use crate::setting_limits::check_settings;
 
 const ADMIN_TOKEN_LIFETIME: Duration = Duration::from_secs(3650 * 24 * 60 * 60);
@@ -64,6 +66,10 @@ impl ClusterDirectory {
 
     pub fn ca_certificate_file(&self) -> PathBuf {
         self.get_bundle().ca_certificate_file()
+    }
+
+    pub fn balancer_certificate_file(&self) -> PathBuf {
+        self.path.join("balancer.pem")
     }
 
     pub(crate) fn secret_file(&self, name: &str) -> PathBuf {
@@ -117,7 +123,7 @@ impl ClusterDirectory {
     }
 
     pub fn read_endpoints(&self) -> Result<Vec<String>> {
-        Ok(list_endpoints(&self.read_config()?, &*self.read_map()?))
+        Ok(list_client_endpoints(&self.read_config()?, &*self.read_map()?))
     }
 
     pub fn read_admin_access(&self) -> Result<ClientAccess> {
@@ -222,7 +228,7 @@ impl ClusterDirectory {
         let authority = CertificateAuthority::generate()?;
         write_file(&self.secret_file("ca.key"), authority.to_key_pem())?;
         write_file(&bundle.ca_certificate_file(), authority.issue_root_certificate()?)?;
-        self.issue_certificates(&map, |_| true)?;
+        self.issue_certificates(&map, &config, |_| true)?;
         if map.is_local {
             map.machines
                 .keys()
@@ -238,19 +244,42 @@ impl ClusterDirectory {
         bundle.write_config(&config)
     }
 
-    /// Issues certificates for the machines of `map` whose certificate file satisfies `is_selected`.
-    pub fn issue_certificates(&self, map: &ClusterMap, is_selected: impl Fn(&Path) -> bool) -> Result<()> {
-        if map.is_local {
-            return Ok(());
+    /// Replaces the bundle's configuration, and the certificates if their names change. The caller holds the directory's lock.
+    pub fn update_config(&self, config: &ClusterConfig) -> Result<()> {
+        if list_shared_names(config) != list_shared_names(&self.read_config()?) {
+            let mut operator = self.open_operator()?;
+            operator.refresh_map()?;
+            // The certificates come first, so that a repetition completes an interrupted change.
+            self.issue_certificates(operator.map(), config, |_| true)?;
         }
+        self.get_bundle().write_config(config)
+    }
+
+    /// Issues the certificates of the load balancer and of the machines of `map` whose file satisfies `is_selected`.
+    pub fn issue_certificates(
+        &self,
+        map: &ClusterMap,
+        config: &ClusterConfig,
+        is_selected: impl Fn(&Path) -> bool,
+    ) -> Result<()> {
         let authority = CertificateAuthority::from_key_pem(&self.read_secret("ca.key")?)?;
+        let (shared_names, balancer_file) = (list_shared_names(config), self.balancer_certificate_file());
+        if shared_names.is_empty() {
+            remove_file(&balancer_file)?;
+        } else if is_selected(&balancer_file) {
+            write_file(&balancer_file, authority.issue_balancer_certificate(&shared_names)?)?;
+        }
         let mut paths = Vec::new();
-        for (&machine_id, machine) in &map.machines {
+        for (&machine_id, machine) in map.machines.iter().filter(|_| !map.is_local) {
             let path = self.get_bundle().machine_certificate_file(machine_id);
             if is_selected(&path) {
                 write_unsynced_file(
                     &path,
-                    authority.issue_machine_certificate(machine_id.0, &machine.address.host)?,
+                    authority.issue_certificate_with_shared_names(
+                        machine_id.0,
+                        &machine.address.host,
+                        &shared_names,
+                    )?,
                 )?;
                 paths.push(path);
             }

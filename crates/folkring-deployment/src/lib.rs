@@ -7,6 +7,7 @@ pub mod directory;
 mod first_start;
 mod hosts;
 pub mod local;
+mod public_names;
 mod restart;
 mod restore;
 mod rotation;
@@ -16,6 +17,7 @@ mod upgrade;
 
 pub use self::first_start::initialize_machine;
 pub use self::hosts::{DEFAULT_BASE_PORT, check_addresses, parse_host_list};
+pub use self::public_names::PublicNames;
 pub use self::restart::restart_machines;
 pub use self::restore::StagedRestore;
 pub use self::rotation::{RotationStep, rotate_keys};

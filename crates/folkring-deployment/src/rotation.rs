@@ -47,7 +47,7 @@ pub fn rotate_keys(directory: &ClusterDirectory, step: RotationStep) -> Result<(
             write_file(&directory.secret_file("token.key"), directory.read_secret("token.next.key")?)?;
             let mut operator = directory.open_operator()?;
             operator.refresh_map()?;
-            directory.issue_certificates(operator.map(), |_| true)?;
+            directory.issue_certificates(operator.map(), &config, |_| true)?;
             directory.write_admin_token(operator.map())?;
             remove_file(&directory.secret_file("ca.next.key"))?;
             remove_file(&directory.secret_file("token.next.key"))

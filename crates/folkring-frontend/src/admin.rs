@@ -18,6 +18,26 @@ const MAP_ARRIVAL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(
 impl Service {
     pub async fn list_gateways(&self, _: &Caller, _: v1::ListGatewaysRequest) -> ApiResult<v1::GatewayList> {
         let map = self.core.view.borrow().map.clone();
+        let list = v1::GatewayList {
+            removed_machine_ids: (map.retired_machines.keys())
+                .filter(|&&machine_id| map.is_machine_removed(machine_id))
+                .map(|machine_id| machine_id.0)
+                .collect(),
+            first_machine_id: map.get_first_machine_id().0,
+            cluster_time: self.core.estimate_log_time().map(folkring_api::Timestamp::from_unix_ms),
+            ..Default::default()
+        };
+        if let Some(public_endpoint) = self.cluster.public_endpoint.clone() {
+            let [endpoints, write_endpoints, read_endpoints] =
+                [(); 3].map(|()| vec![public_endpoint.clone()]);
+            return Ok(v1::GatewayList {
+                endpoints,
+                write_endpoints,
+                read_endpoints,
+                public_endpoint,
+                ..list
+            });
+        }
         let [write_endpoints, read_endpoints] =
             [map.list_write_gateways(), map.list_feed_gateways()].map(|gateways| {
                 gateways.into_iter().map(|gateway| format_endpoint(&self.cluster, &map, gateway)).collect()
@@ -25,16 +45,12 @@ impl Service {
         Ok(v1::GatewayList {
             write_endpoints,
             read_endpoints,
-            removed_machine_ids: (map.retired_machines.keys())
-                .filter(|&&machine_id| map.is_machine_removed(machine_id))
-                .map(|machine_id| machine_id.0)
-                .collect(),
             endpoints: list_endpoints(&self.cluster, &map),
             zones: map
                 .list_nodes(Role::Gateway)
                 .filter_map(|gateway| Some(map.get_zone(gateway)?.into()))
                 .collect(),
-            cluster_time: self.core.estimate_log_time().map(folkring_api::Timestamp::from_unix_ms),
+            ..list
         })
     }
 

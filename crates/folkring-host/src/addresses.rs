@@ -34,6 +34,11 @@ pub fn list_endpoints(config: &ClusterConfig, map: &ClusterMap) -> Vec<String> {
     map.list_nodes(Role::Gateway).map(|gateway| format_endpoint(config, map, gateway)).collect()
 }
 
+/// The URLs that clients use: the public endpoint if the cluster has one.
+pub fn list_client_endpoints(config: &ClusterConfig, map: &ClusterMap) -> Vec<String> {
+    config.public_endpoint.clone().map_or_else(|| list_endpoints(config, map), |endpoint| vec![endpoint])
+}
+
 pub fn format_endpoint(config: &ClusterConfig, map: &ClusterMap, gateway: NodeId) -> String {
     let address = &map.machines[&map.nodes[&gateway].machine_id].address;
     let (host, port) = (&address.host, address.client_port);

@@ -47,6 +47,12 @@ pub struct ClusterConfig {
     /// Nodes keep unsynced writes in their own memory, so that SIGKILL emulates a power loss. It is off by
     /// default because it copies every write; turn it on for fault tests. See `journal/local-faults.md`.
     pub fault_injection: bool,
+    /// The URL of a load balancer. Gateways list it to clients instead of their own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_endpoint: Option<String>,
+    /// Every machine's certificate has these names, and the host of `public_endpoint`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tls_names: Vec<String>,
     /// The directory or `s3://BUCKET/PREFIX` to which shards move their history.
     /// The file stores it among the `settings`.
     #[serde(skip)]
@@ -96,14 +102,24 @@ impl ClusterConfig {
     /// The parts of a bundle, other than [`Settings`], on which all machines must agree. Defaults are omitted.
     pub fn list_shared_values(&self, credentials: Option<&MachineCredentials>) -> BTreeMap<String, String> {
         // Nodes with another `cluster_id` cannot connect.
-        let Self { cluster_id: _, settings: _, token_public_keys, loopback_tls, fault_injection, archive } =
-            self;
+        let Self {
+            cluster_id: _,
+            settings: _,
+            token_public_keys,
+            loopback_tls,
+            fault_injection,
+            archive,
+            public_endpoint,
+            tls_names,
+        } = self;
         let format_checksum = |checksum: u32| format!("checksum {checksum:08x}");
         let token_checksum = compute_key_checksum(token_public_keys.iter().map(String::as_bytes));
         let values = [
             ("archive", archive.as_ref().map(|location| format!("{:?}", location.trim_end_matches('/')))),
             ("loopback_tls", loopback_tls.then(|| true.to_string())),
             ("fault_injection", fault_injection.then(|| true.to_string())),
+            ("public_endpoint", public_endpoint.clone()),
+            ("tls_names", (!tls_names.is_empty()).then(|| tls_names.join(","))),
             ("token_public_keys", Some(format_checksum(token_checksum))),
             ("ca.pem", credentials.map(|credentials| format_checksum(credentials.authorities_checksum))),
             (

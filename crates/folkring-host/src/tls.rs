@@ -1,8 +1,9 @@
 //! The cluster's certificates and TLS configurations.
 //!
 //! Each cluster has its own certificate authority, so a valid certificate proves membership, unless the cluster
-//! map shows that its machine was removed. A certificate has two names: its host, which clients verify, and
-//! `machine-N.folkring.internal`, which other nodes verify. Links between hosts require one from both sides.
+//! map shows that its machine was removed. A certificate names `machine-N.folkring.internal`, which other nodes verify, then
+//! its host, which clients verify, and then the names that all gateways share behind a load balancer. Links between hosts
+//! require one from both sides.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -51,12 +52,38 @@ impl CertificateAuthority {
 
     /// Returns a certificate followed by its new private key, as PEM.
     pub fn issue_machine_certificate(&self, machine_id: u32, host: &str) -> Result<String> {
+        self.issue_certificate_with_shared_names(machine_id, host, &[])
+    }
+
+    /// Like [`Self::issue_machine_certificate`], with further names.
+    pub fn issue_certificate_with_shared_names(
+        &self,
+        machine_id: u32,
+        host: &str,
+        shared_names: &[String],
+    ) -> Result<String> {
         let name = format_machine_name(machine_id);
-        let mut parameters = build_parameters(&name, vec![name.clone(), host.to_owned()])?;
+        let parameters = build_parameters(&name, [&[name.clone(), host.to_owned()], shared_names].concat())?;
+        self.sign_certificate(
+            parameters,
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth],
+        )
+    }
+
+    /// Like [`Self::issue_machine_certificate`], for a load balancer that terminates TLS. No node accepts it on a link.
+    pub fn issue_balancer_certificate(&self, names: &[String]) -> Result<String> {
+        let parameters = build_parameters("Folkring load balancer", names.to_vec())?;
+        self.sign_certificate(parameters, vec![ExtendedKeyUsagePurpose::ServerAuth])
+    }
+
+    fn sign_certificate(
+        &self,
+        mut parameters: CertificateParams,
+        purposes: Vec<ExtendedKeyUsagePurpose>,
+    ) -> Result<String> {
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        parameters.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.extended_key_usages = purposes;
         let key = generate_key()?;
         let certificate =
             parameters.signed_by(&key, &Issuer::new(self.build_root_parameters()?, &self.key))?;
@@ -209,5 +236,23 @@ mod tests {
         let (client, server) = tokio::io::duplex(1 << 16);
         let links = tokio::try_join!(credentials.connect_link(7, client), credentials.accept_link(server));
         assert_eq!(links.unwrap().1.1, 7);
+    }
+
+    #[tokio::test]
+    async fn node_refuses_the_certificate_of_a_load_balancer() {
+        let (authority, names) = (CertificateAuthority::generate().unwrap(), ["gateway.example".to_owned()]);
+        let [machine, balancer] = [
+            authority.issue_certificate_with_shared_names(7, "localhost", &names),
+            authority.issue_balancer_certificate(&names),
+        ]
+        .map(|pem| {
+            MachineCredentials::from_pem(&authority.issue_root_certificate().unwrap(), &pem.unwrap()).unwrap()
+        });
+        for (credentials, expected_machine_id) in [(&machine, Some(7)), (&balancer, None)] {
+            let (client, server) = tokio::io::duplex(1 << 16);
+            let (_link, accepted) =
+                tokio::join!(credentials.connect_link(7, client), machine.accept_link(server));
+            assert_eq!(accepted.ok().map(|(_, machine_id)| machine_id), expected_machine_id);
+        }
     }
 }

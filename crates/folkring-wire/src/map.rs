@@ -145,7 +145,14 @@ pub struct ClusterMap {
 
 impl ClusterMap {
     pub fn is_machine_removed(&self, machine_id: MachineId) -> bool {
-        self.retired_machines.contains_key(&machine_id) && !self.machines.contains_key(&machine_id)
+        machine_id < self.get_first_machine_id()
+            || (self.retired_machines.contains_key(&machine_id) && !self.machines.contains_key(&machine_id))
+    }
+
+    /// Above 0 only after a restore that kept the certificate authority. Lower ids belong to the earlier clusters.
+    pub fn get_first_machine_id(&self) -> MachineId {
+        let first_ids = [self.machines.keys().next(), self.retired_machines.keys().next()];
+        first_ids.into_iter().flatten().min().copied().unwrap_or_default()
     }
 
     pub fn get_slot_owner(&self, slot: Slot) -> ShardId {

@@ -116,7 +116,7 @@ impl ClusterSystem {
         let list = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             Client::connect(options.clone()).await?.list_gateways(v1::ListGatewaysRequest {}).await
         })?;
-        if !list.endpoints.is_empty() {
+        if !list.endpoints.is_empty() && list.public_endpoint.is_empty() {
             options.endpoints = list.endpoints;
         }
         // The workload prescribes the retries, and the history needs each attempt, so the library makes only one.

@@ -3,6 +3,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use folkring_api::v1::GatewayList;
 use rustc_hash::FxHashSet;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -25,6 +26,13 @@ struct Removals {
     /// Those that were trusted at the last use.
     authorities: Vec<Der<'static>>,
     machine_ids: FxHashSet<u32>,
+    first_machine_id: u32,
+}
+
+impl Removals {
+    fn contains(&self, machine_id: u32) -> bool {
+        machine_id < self.first_machine_id || self.machine_ids.contains(&machine_id)
+    }
 }
 
 #[derive(Debug)]
@@ -70,11 +78,12 @@ impl GatewayVerifier {
     }
 
     /// Returns whether one of them is new. A gateway with an old map cannot undo a removal.
-    pub fn add_removed_machines(&self, machine_ids: &[u32]) -> bool {
+    pub fn add_removed_machines(&self, list: &GatewayList) -> bool {
         let mut removals = self.lock_removals(&self.authorities.read_value());
-        let old_count = removals.machine_ids.len();
-        removals.machine_ids.extend(machine_ids);
-        removals.machine_ids.len() > old_count
+        let previous = (removals.machine_ids.len(), removals.first_machine_id);
+        removals.machine_ids.extend(&list.removed_machine_ids);
+        removals.first_machine_id = removals.first_machine_id.max(list.first_machine_id);
+        (removals.machine_ids.len(), removals.first_machine_id) != previous
     }
 
     /// Each step of a key rotation keeps an authority. If none remains, the ids name machines of another cluster, such as a
@@ -82,7 +91,7 @@ impl GatewayVerifier {
     fn lock_removals(&self, Authorities { public_keys, .. }: &Authorities) -> MutexGuard<'_, Removals> {
         let mut removals = self.removals.lock().unwrap_or_else(PoisonError::into_inner);
         if !public_keys.iter().any(|key| removals.authorities.contains(key)) {
-            removals.machine_ids.clear();
+            *removals = Removals::default();
         }
         removals.authorities.clone_from(public_keys);
         removals
@@ -100,9 +109,7 @@ impl ServerCertVerifier for GatewayVerifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
         let authorities = self.authorities.read_value();
-        if read_machine_id(end_entity)
-            .is_some_and(|id| self.lock_removals(&authorities).machine_ids.contains(&id))
-        {
+        if read_machine_id(end_entity).is_some_and(|id| self.lock_removals(&authorities).contains(id)) {
             return Err(rustls::CertificateError::Revoked.into());
         }
         authorities.verifier.verify_server_cert(end_entity, intermediates, server_name, ocsp_response, now)
@@ -141,7 +148,7 @@ mod tests {
     fn removals_outlast_a_reissued_root_certificate_but_not_its_key() {
         let [authority, other_authority] = [(); 2].map(|()| CertificateAuthority::generate().unwrap());
         let verifier = GatewayVerifier::open(&authority.issue_root_certificate().unwrap().into()).unwrap();
-        verifier.add_removed_machines(&[7]);
+        verifier.add_removed_machines(&GatewayList { removed_machine_ids: vec![7], ..Default::default() });
         let removal_counts = [authority, other_authority].map(|authority| {
             let authorities = parse_authorities(&authority.issue_root_certificate().unwrap()).unwrap();
             verifier.lock_removals(&authorities).machine_ids.len()

@@ -132,7 +132,7 @@ fn add_machines(hosts: &HostOptions, count: Option<usize>, globals: &Globals) ->
         operator.refresh_map()?;
     }
     let map = operator.map();
-    directory.issue_certificates(map, |path| !path.exists())?;
+    directory.issue_certificates(map, operator.config(), |path| !path.exists())?;
     let advice = if is_local {
         LocalCluster::start(directory, &LocalClusterOptions::default())?;
         "They are running."

@@ -12,7 +12,7 @@ use folkring_wire::map::{Load, MachineAddress, Plan, WidePlan};
 use serde_json::json;
 
 use super::status::{count_values, format_endpoints, format_role_summary, format_roles};
-use super::{ArchiveOption, WidthOptions};
+use super::{ArchiveOption, PublicNameOptions, WidthOptions};
 use crate::globals::Globals;
 
 #[derive(clap::Args)]
@@ -29,6 +29,8 @@ pub struct Arguments {
     settings: Vec<String>,
     #[command(flatten)]
     archive: ArchiveOption,
+    #[command(flatten)]
+    public_names: PublicNameOptions,
     /// Serve clients with TLS on loopback hosts too
     #[arg(long)]
     loopback_tls: bool,
@@ -124,6 +126,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         ..ClusterConfig::default()
     };
     config.assign_settings(&arguments.settings)?;
+    arguments.public_names.build_change().apply_to(&mut config)?;
     config.assign_archive(arguments.archive.resolve_location(false)?)?;
     let directory = globals.require_cluster_directory()?;
     let _lock = directory.acquire_lock()?;

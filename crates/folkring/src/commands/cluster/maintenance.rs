@@ -5,11 +5,11 @@ use std::time::Duration;
 use anyhow::Result;
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::setting_limits::check_settings;
-use folkring_deployment::{RotationStep, restart_machines, rotate_keys};
+use folkring_deployment::{PublicNames, RotationStep, restart_machines, rotate_keys};
 use folkring_wire::MachineId;
 use serde_json::json;
 
-use super::{ArchiveOption, surviving_disks};
+use super::{ArchiveOption, PublicNameOptions, surviving_disks};
 use crate::display::{create_progress_bar, format_table};
 use crate::duration::parse_duration;
 use crate::globals::Globals;
@@ -33,6 +33,8 @@ pub enum Command {
         assignments: Vec<String>,
         #[command(flatten)]
         archive: ArchiveOption,
+        #[command(flatten)]
+        public_names: PublicNameOptions,
     },
     /// Replace the certificate authority, the certificates and the token key, in three steps
     RotateKeys { step: Step },
@@ -62,8 +64,8 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
             let result = json!({ "restarted_machine_count": machine_count });
             globals.print_result(&result, || format!("Restarted {machine_count} machines."))
         }
-        Command::Settings { assignments, archive } => {
-            update_settings(&directory, &assignments, &archive, globals)
+        Command::Settings { assignments, archive, public_names } => {
+            update_settings(&directory, &assignments, &archive, &public_names.build_change(), globals)
         }
         Command::RotateKeys { step } => {
             let (step, next_action) = match step {
@@ -87,18 +89,20 @@ fn update_settings(
     directory: &ClusterDirectory,
     assignments: &[String],
     archive: &ArchiveOption,
+    public_names: &PublicNames,
     globals: &Globals,
 ) -> Result<()> {
     let map = directory.read_map()?;
     let _lock = directory.acquire_lock()?;
     let mut config = directory.read_config()?;
     let archive = archive.resolve_location_for(&config, map.is_local)?;
-    let has_changes = !assignments.is_empty() || archive.is_some();
+    let has_changes = !assignments.is_empty() || archive.is_some() || *public_names != PublicNames::default();
     if has_changes {
         config.assign_archive(archive)?;
         config.assign_settings(assignments)?;
+        public_names.apply_to(&mut config)?;
         check_settings(&config.build_settings(&map)?)?;
-        directory.get_bundle().write_config(&config)?;
+        directory.update_config(&config)?;
     }
     let settings = serde_json::to_value(config.build_settings(&map)?)?;
     globals.print_result(&settings, || {
@@ -108,8 +112,11 @@ fn update_settings(
                 if config.settings.contains_key(name) { "override" } else { "default" }
             )
         });
-        let archive_row = config.archive.iter().map(|location| format!("--archive\t{location}\toverride"));
-        format_table("SETTING\tVALUE\tSOURCE", rows.chain(archive_row))
+        let options = (config.archive.iter().map(|location| ("--archive", location)))
+            .chain(config.public_endpoint.iter().map(|url| ("--public-endpoint", url)))
+            .chain(config.tls_names.iter().map(|name| ("--tls-name", name)));
+        let option_rows = options.map(|(option, value)| format!("{option}\t{value}\toverride"));
+        format_table("SETTING\tVALUE\tSOURCE", rows.chain(option_rows))
             + if has_changes { RELOAD_ADVICE } else { "" }
     })
 }

@@ -4,6 +4,7 @@ mod admin;
 mod archive_option;
 mod init;
 mod maintenance;
+mod public_name_options;
 mod start;
 mod status;
 mod surviving_disks;
@@ -13,6 +14,7 @@ use anyhow::Result;
 
 pub use self::archive_option::ArchiveOption;
 pub use self::init::{HostOptions, PlanOptions};
+pub use self::public_name_options::PublicNameOptions;
 pub use self::width::WidthOptions;
 use crate::globals::Globals;
 
