@@ -1,24 +1,24 @@
 //! A run of whole transactions, encoded once for all subscribers, or never if there is none.
+//!
+//! Each block of a frame is one `FeedFrame` message. A frame has several if log servers have encoded them.
 
 use std::io::Write;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use folkring_api::columns::compact::{Encoder, MAX_ROW_COUNT};
+use folkring_api::columns::compact::MAX_ROW_COUNT;
 use folkring_api::{ChangeEvent, v1};
 use folkring_book::{MemberId, OfferChange, OfferId, Revision, UnixMillis};
-use folkring_wire::batch::{CommittedBatch, Transaction};
+use folkring_wire::batch::{CommittedBatch, FeedBlock, FeedBlockBuilder, MAX_FRAME_ROW_COUNT, Transaction};
 use prost::Message;
 use rustc_hash::FxHashSet;
 
 use crate::encoding::{Encoding, decode_block};
 use crate::goods_filter::GoodsFilter;
-use crate::grpc_message::{HEADER_BYTES, encode_message};
+use crate::grpc_message::{HEADER_BYTES, append_message, encode_message, take_message};
 use crate::visibility::{Encodings, Visibility};
 
-/// Keeps a frame below the 4 MiB that gRPC clients accept by default.
-const MAX_FRAME_ROW_COUNT: usize = 8192;
-/// The same for a frame whose encoding is deferred, measured in the log's encoding. There a row takes at least two bytes.
+/// Bounds a frame whose encoding is deferred, measured in the log's encoding. There a row takes at least two bytes.
 const MAX_DEFERRED_BYTES: usize = 2 * MAX_ROW_COUNT;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -98,9 +98,17 @@ impl Frame {
 
     /// Returns the frame's commit time and changes.
     pub fn decode_changes(&self, visibility: Visibility) -> (UnixMillis, Vec<OfferChange>) {
-        let message = v1::FeedFrame::decode(self.get_message(visibility).slice(HEADER_BYTES..))
-            .expect("the builder encoded it");
-        (message.committed_at_ms, decode_block(&message.columns))
+        let (mut messages, mut committed_at_ms, mut changes) =
+            (self.get_message(visibility), None, Vec::new());
+        while !messages.is_empty() {
+            let message = v1::FeedFrame::decode(take_message(&mut messages)).expect("the builder encoded it");
+            committed_at_ms.get_or_insert(message.committed_at_ms);
+            match decode_block(&message.columns) {
+                first if changes.is_empty() => changes = first,
+                further => changes.extend(further),
+            }
+        }
+        (committed_at_ms.expect("a frame has a message"), changes)
     }
 
     /// Whether the frame changes an offer of the member, whose open offers are `offer_ids`.
@@ -130,13 +138,11 @@ impl Frame {
     /// Returns the part after `revision`, for a subscriber that starts inside this frame.
     pub fn split_after(&self, revision: Revision) -> Self {
         let (committed_at_ms, changes) = self.decode_changes(Visibility::WithReferences);
-        let mut builder = FrameBuilder {
-            last_revision: self.last_revision,
-            committed_at_ms,
-            ..FrameBuilder::new(revision)
-        };
+        let mut builder = FrameBuilder::new(revision);
+        builder.advance_to(self.last_revision, committed_at_ms);
+        builder.open_block.last_revision = Some(self.last_revision);
         let later_changes = changes.iter().filter(|change| get_version(change) > revision);
-        later_changes.for_each(|change| builder.encoder.push_change(change));
+        later_changes.for_each(|change| builder.open_block.encoder.push_change(change));
         builder.take_frame()
     }
 
@@ -189,8 +195,13 @@ pub fn write_event(text: &mut Vec<u8>, first_line: std::fmt::Arguments, data: &i
 pub struct FrameBuilder {
     after_revision: Revision,
     last_revision: Revision,
-    committed_at_ms: UnixMillis,
-    encoder: Encoder,
+    /// Each with the commit time of its first transaction.
+    blocks: Vec<(FeedBlock, UnixMillis)>,
+    /// The sum over `blocks`.
+    row_count: usize,
+    /// Follows `blocks`.
+    open_block: FeedBlockBuilder,
+    open_block_time: UnixMillis,
 }
 
 impl FrameBuilder {
@@ -198,8 +209,10 @@ impl FrameBuilder {
         Self {
             after_revision,
             last_revision: after_revision,
-            committed_at_ms: 0,
-            encoder: Encoder::default(),
+            blocks: Vec::new(),
+            row_count: 0,
+            open_block: FeedBlockBuilder::default(),
+            open_block_time: 0,
         }
     }
 
@@ -208,7 +221,7 @@ impl FrameBuilder {
     }
 
     pub fn count_rows(&self) -> usize {
-        self.encoder.count_rows()
+        self.row_count + self.open_block.encoder.count_rows()
     }
 
     pub fn is_full(&self) -> bool {
@@ -217,14 +230,33 @@ impl FrameBuilder {
 
     /// Ignores a transaction at or before the builder's position.
     pub fn push_transaction(&mut self, transaction: &Transaction, log_time: UnixMillis) {
-        if transaction.revision <= self.last_revision {
-            return;
+        if transaction.revision > self.last_revision {
+            self.advance_to(transaction.revision, log_time);
+            self.open_block.push_transaction(transaction);
         }
-        if !self.has_transactions() {
-            self.committed_at_ms = log_time;
+    }
+
+    /// `block` must have the transactions that follow the builder's position.
+    pub fn push_block(&mut self, block: FeedBlock, log_time: UnixMillis) {
+        assert!(block.last_revision > self.last_revision, "feed blocks must ascend");
+        self.close_block();
+        self.last_revision = block.last_revision;
+        self.row_count += block.row_count;
+        self.blocks.push((block, log_time));
+    }
+
+    fn advance_to(&mut self, revision: Revision, log_time: UnixMillis) {
+        if self.open_block.last_revision.is_none() {
+            self.open_block_time = log_time;
         }
-        self.last_revision = transaction.revision;
-        transaction.encode_changes(&mut self.encoder);
+        self.last_revision = revision;
+    }
+
+    fn close_block(&mut self) {
+        if let Some(block) = self.open_block.take_block() {
+            self.row_count += block.row_count;
+            self.blocks.push((block, self.open_block_time));
+        }
     }
 
     /// The builder continues after the returned frame.
@@ -233,16 +265,74 @@ impl FrameBuilder {
     }
 
     fn take_messages(&mut self) -> Encodings {
-        let after_revision = std::mem::replace(&mut self.after_revision, self.last_revision);
-        let header = v1::FeedFrame {
-            after_revision: after_revision.0,
-            last_revision: self.last_revision.0,
-            change_count: self.encoder.count_entries() as u32,
-            committed_at_ms: std::mem::take(&mut self.committed_at_ms),
-            columns: Bytes::new(),
-        };
-        Encodings::take_from(&mut self.encoder, |columns| {
-            encode_message(&v1::FeedFrame { columns, ..header })
+        self.close_block();
+        if self.blocks.is_empty() {
+            self.blocks.push((FeedBlock { last_revision: self.last_revision, ..FeedBlock::default() }, 0));
+        }
+        let has_references = self.blocks.iter().any(|(block, _)| block.public_length < block.columns.len());
+        let encodings = Encodings::new(has_references, |visibility| self.encode_blocks(visibility));
+        self.blocks.clear();
+        (self.after_revision, self.row_count) = (self.last_revision, 0);
+        encodings
+    }
+
+    fn encode_blocks(&self, visibility: Visibility) -> Bytes {
+        let mut after_revision = self.after_revision;
+        let messages = Vec::from_iter(self.blocks.iter().map(|(block, committed_at_ms)| v1::FeedFrame {
+            after_revision: std::mem::replace(&mut after_revision, block.last_revision).0,
+            last_revision: block.last_revision.0,
+            change_count: block.change_count as u32,
+            committed_at_ms: *committed_at_ms,
+            columns: visibility.select_prefix(&block.columns, block.public_length),
+        }));
+        let mut bytes =
+            Vec::with_capacity(messages.iter().map(|message| HEADER_BYTES + message.encoded_len()).sum());
+        messages.iter().for_each(|message| append_message(&mut bytes, message));
+        bytes.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::Offer;
+
+    use super::*;
+
+    fn build_post(revision: u64, client_reference: &str) -> OfferChange {
+        let (offer_id, version) = (OfferId(revision << 12), Revision(revision));
+        let wants =
+            [folkring_book::Want { good: folkring_book::Good(1), limit_give: 1, limit_receive: 1 }].into();
+        OfferChange::Whole(Offer {
+            offer_id,
+            version,
+            wants,
+            client_reference: client_reference.into(),
+            ..Offer::default()
         })
+    }
+
+    #[test]
+    fn forwarded_blocks_become_consecutive_messages_without_references_for_solvers() {
+        let mut builder = FrameBuilder::new(Revision(10));
+        for (revision, client_reference) in [(11, ""), (13, "secret"), (14, "")] {
+            let mut block = FeedBlockBuilder::default();
+            block.last_revision = Some(Revision(revision));
+            block.encoder.push_change(&build_post(revision, client_reference));
+            builder.push_block(block.take_block().unwrap(), 100 + revision);
+        }
+        let frame = builder.take_frame();
+        let mut messages = frame.encode(FeedFormat::COMPACT, Visibility::WithoutReferences);
+        for expected in [(10, 11, 111), (11, 13, 113), (13, 14, 114)] {
+            let message = v1::FeedFrame::decode(take_message(&mut messages)).unwrap();
+            assert_eq!((message.after_revision, message.last_revision, message.committed_at_ms), expected);
+            assert_eq!(decode_block(&message.columns), [build_post(expected.1, "")]);
+        }
+        assert!(messages.is_empty());
+        let changes = vec![build_post(11, ""), build_post(13, "secret"), build_post(14, "")];
+        assert_eq!(
+            frame.split_after(Revision(12)).decode_changes(Visibility::WithReferences).1,
+            changes[1..]
+        );
+        assert_eq!(frame.decode_changes(Visibility::WithReferences), (111, changes));
     }
 }

@@ -1,6 +1,6 @@
 //! A gRPC message on the wire: a compression flag, a 4-byte length, and the protobuf encoding.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use prost::Message;
 
 pub const HEADER_BYTES: usize = 5;
@@ -12,10 +12,22 @@ pub fn encode_header(message_length: usize) -> [u8; HEADER_BYTES] {
     header
 }
 
-pub fn encode_message(message: &impl Message) -> Bytes {
+pub fn append_message(buffer: &mut Vec<u8>, message: &impl Message) {
     let message_length = message.encoded_len();
-    let mut framed = Vec::with_capacity(HEADER_BYTES + message_length);
-    framed.extend(encode_header(message_length));
-    message.encode_raw(&mut framed);
+    buffer.reserve_exact(HEADER_BYTES + message_length);
+    buffer.extend(encode_header(message_length));
+    message.encode_raw(buffer);
+}
+
+pub fn encode_message(message: &impl Message) -> Bytes {
+    let mut framed = Vec::new();
+    append_message(&mut framed, message);
     framed.into()
+}
+
+/// Removes the first of `messages`, which must be from [`append_message`], and returns it without its header.
+pub fn take_message(messages: &mut Bytes) -> Bytes {
+    messages.advance(1);
+    let message_length = messages.get_u32();
+    messages.split_to(message_length as usize)
 }

@@ -2,7 +2,6 @@
 //! two encodings, which share their bytes when no offer has a reference.
 
 use bytes::Bytes;
-use folkring_api::columns::compact::Encoder;
 use folkring_wire::query::ColumnChunk;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -13,9 +12,13 @@ pub enum Visibility {
 
 impl Visibility {
     pub fn select_columns(self, chunk: ColumnChunk) -> Bytes {
+        self.select_prefix(&chunk.columns, chunk.public_length)
+    }
+
+    pub fn select_prefix(self, columns: &Bytes, public_length: usize) -> Bytes {
         match self {
-            Self::WithoutReferences => chunk.columns.slice(..chunk.public_length),
-            Self::WithReferences => chunk.columns,
+            Self::WithoutReferences => columns.slice(..public_length),
+            Self::WithReferences => columns.clone(),
         }
     }
 }
@@ -25,13 +28,10 @@ impl Visibility {
 pub struct Encodings([Bytes; 2]);
 
 impl Encodings {
-    /// Applies `wrap_columns` to each distinct encoding of the columns, and clears `encoder`.
-    pub fn take_from(encoder: &mut Encoder, wrap_columns: impl Fn(Bytes) -> Bytes) -> Self {
-        let (columns, public_length) = encoder.take_block();
-        let columns = Bytes::from(columns);
-        let without_references = wrap_columns(columns.slice(..public_length));
+    pub fn new(has_references: bool, encode: impl Fn(Visibility) -> Bytes) -> Self {
+        let without_references = encode(Visibility::WithoutReferences);
         let with_references =
-            if public_length == columns.len() { without_references.clone() } else { wrap_columns(columns) };
+            if has_references { encode(Visibility::WithReferences) } else { without_references.clone() };
         Self([without_references, with_references])
     }
 

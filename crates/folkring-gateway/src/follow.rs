@@ -3,6 +3,8 @@
 //! In a wide cluster the whole log would cost a write gateway more than its filter saves. It then subscribes to no slot,
 //! and receives only the header of each entry. That has the map with its revocations, the clock and the stable revision.
 //! While a client reads the feed through it, it receives the whole log again. See `journal/cache-partitions.md`.
+//!
+//! Below a frame relay, a gateway receives the feed already encoded, and has no filter. See `journal/frame-relays.md`.
 
 use std::time::Duration;
 
@@ -37,6 +39,9 @@ impl LogScope {
 /// Solvers' snapshots are seconds old, so the filter must cover the same time at any rate. With the default setting, the
 /// largest factor gives 256 MiB.
 fn compute_filter_size(context: &Context) -> usize {
+    if context.map().is_below_frame_relay(context.node_id) {
+        return 0;
+    }
     let scale = context.map().layout().plan.load.get_request_scale();
     context.settings.stale_filter_entries * (scale / 2.0).round().clamp(1.0, 4.0) as usize
 }
@@ -107,6 +112,10 @@ impl Gateway {
                 self.skip_entry(batch);
                 continue;
             }
+            if batch.has_feed_blocks() {
+                self.forward_frames(batch);
+                continue;
+            }
             if self.filter.entry_count() != compute_filter_size(context) {
                 self.filter = create_filter(context, batch.previous.revision);
             }
@@ -115,15 +124,56 @@ impl Gateway {
         }
     }
 
+    /// A filter that lacks a loop would reject its retry as stale.
+    fn drop_filter(&mut self) {
+        self.filter = StaleFilter::new(0, Revision(0));
+    }
+
+    fn forward_frames(&mut self, batch: CommittedBatch) {
+        self.drop_filter();
+        let mut summary = BatchSummary::default();
+        for block in batch.list_feed_blocks() {
+            summary.loop_count += block.loop_count as u64;
+            summary.change_count += block.change_count as u64;
+        }
+        self.outputs.push(GatewayOutput::Batch(batch, summary));
+    }
+
     /// The filter and the feed start again after the entry. An empty batch there passes on its log time.
     fn skip_entry(&mut self, header: CommittedBatch) {
-        // A filter that lacks a loop would reject its retry as stale.
-        self.filter = StaleFilter::new(0, Revision(0));
+        self.drop_filter();
         let skipped_count = header.position.revision.0 - header.previous.revision.0;
         self.outputs.push(GatewayOutput::FeedStarted(header.position.revision));
         self.outputs.push(GatewayOutput::Batch(
             CommittedBatch { previous: header.position, transactions: Default::default(), ..header },
             BatchSummary { skipped_count, ..BatchSummary::default() },
+        ));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::VersionCheck;
+    use folkring_test_support::{build_context, prepare_proposal};
+    use folkring_wire::batch::Projection;
+    use folkring_wire::{Role, Settings};
+
+    use super::*;
+    use crate::tests::encode_loop;
+
+    #[test]
+    fn filter_does_not_outlast_a_loop_that_arrives_as_a_frame() {
+        let gateway = &mut Gateway::new(&build_context(Role::Gateway, Settings::default()));
+        gateway.filter = StaleFilter::new(1024, Revision(4));
+        let [first, second] =
+            ["first", "second"].map(|id| prepare_proposal("fleet", id, 5, VersionCheck::Exact));
+        gateway.filter.apply_batch(&encode_loop(&first, 5, 11));
+        assert!(gateway.filter.find_rejection(&second).is_some());
+        gateway.forward_frames(Projection::Frames.project_batch(&encode_loop(&second, 11, 12)));
+        assert_eq!(gateway.filter.find_rejection(&second), None);
+        assert!(matches!(
+            gateway.outputs[..],
+            [GatewayOutput::Batch(_, BatchSummary { loop_count: 1, change_count: 1, skipped_count: 0 })]
         ));
     }
 }

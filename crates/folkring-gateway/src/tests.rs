@@ -2,15 +2,19 @@ use folkring_book::*;
 use folkring_role::Action;
 use folkring_test_support::log::encode_batch;
 use folkring_test_support::{build_context, prepare_proposal, prepare_write};
-use folkring_wire::batch::{Change, Detail, Transaction};
+use folkring_wire::batch::{Change, CommittedBatch, Detail, Transaction};
 use folkring_wire::codec::encode_value;
 use folkring_wire::task::Submission;
 use folkring_wire::{Instant, Role, Settings};
 
 use super::*;
 
-/// Commits `write` as a partial fill of offer 1.
 fn apply_loop(filter: &mut StaleFilter, write: &PreparedWrite, previous_version: u64, revision: u64) {
+    filter.apply_batch(&encode_loop(write, previous_version, revision));
+}
+
+/// The entry that commits `write` as a partial fill of offer 1.
+pub(crate) fn encode_loop(write: &PreparedWrite, previous_version: u64, revision: u64) -> CommittedBatch {
     let (previous_version, revision) = (Revision(previous_version), Revision(revision));
     let offer_id = OfferId::new(Revision(1), Slot(0));
     let change = Change {
@@ -27,7 +31,7 @@ fn apply_loop(filter: &mut StaleFilter, write: &PreparedWrite, previous_version:
         changes: [change][..].into(),
         detail: Detail::Loop { body: &[] },
     };
-    filter.apply_batch(&encode_batch(&[transaction], 0));
+    encode_batch(&[transaction], 0)
 }
 
 #[test]

@@ -24,9 +24,9 @@ const CLUSTERS: [(usize, u16, &[u64]); 14] = [
 
 fn main() {
     println!(
-        "| Machines | Cores | Scale | Storage groups | Proxies + standby | Write gateways | Feed gateways | Stripes | Cache partitions | Write gateways follow the log | Storage relays | Zone relays | Feed relays | Roles share machines | Overcommit |"
+        "| Machines | Cores | Scale | Storage groups | Proxies + standby | Write gateways | Feed gateways | Stripes | Cache partitions | Write gateways follow the log | Storage relays | Zone relays | Feed relays | Frame relays | Roles share machines | Overcommit |"
     );
-    println!("{}|", "|---".repeat(15));
+    println!("{}|", "|---".repeat(16));
     for (machine_count, core_count, scales) in CLUSTERS {
         for &scale in scales {
             let mut options =
@@ -36,7 +36,7 @@ fn main() {
                 plan_cluster(vec![Default::default(); machine_count], &options).expect("the size is valid");
             let counts = RoleCounts::new(&map);
             println!(
-                "| {machine_count} | {core_count} | {scale} | {} | {} + {} | {} | {} | {} | {} | {} | {} | {} | {} | {} | {:.2} |",
+                "| {machine_count} | {core_count} | {scale} | {} | {} + {} | {} | {} | {} | {} | {} | {} | {} | {} | {} | {} | {:.2} |",
                 counts.storage_group_count,
                 counts.active_proxy_count,
                 counts.standby_proxy_count,
@@ -48,6 +48,7 @@ fn main() {
                 map.list_nodes(Role::STORAGE_RELAY).count(),
                 map.list_nodes(Role::Relay(RelayTier::Zone)).count(),
                 map.list_nodes(Role::Relay(RelayTier::Feed)).count(),
+                map.list_nodes(Role::FRAME_RELAY).count(),
                 match counts.sharing {
                     Sharing::None => "No",
                     Sharing::Partial { .. } => "Partly",

@@ -122,7 +122,7 @@ fn main() {
     });
     let mut filter = StaleFilter::new(Settings::for_network().stale_filter_entries, Revision(START));
     measure_stage("decoding and stale filter", &batches, |batch| _ = black_box(filter.apply_batch(batch)));
-    for projection in [Projection::ForProxies, Projection::ForGateways] {
+    for projection in [Projection::ForProxies, Projection::ForGateways, Projection::Frames] {
         let byte_count = projection.project_batch(&batches[0]).transactions.len() as f64 / BATCH_SIZE as f64;
         measure_stage(&format!("projection {projection:?} with {byte_count:.1} bytes"), &batches, |batch| {
             black_box(projection.project_batch(batch));

@@ -109,6 +109,25 @@ fn no_cache_or_proxy_is_below_a_feed_relay() {
 }
 
 #[test]
+fn frame_relays_supply_only_the_gateways_that_need_no_filter() {
+    let relay_count = std::cell::Cell::new(0);
+    visit_layouts(|map, label| {
+        let has_frames = map.list_nodes(Role::FRAME_RELAY).next().is_some();
+        relay_count.set(relay_count.get() + map.list_nodes(Role::FRAME_RELAY).count());
+        assert!(!has_frames || !map.wide().stripes.is_empty(), "{label}");
+        let write_gateways = map.list_write_gateways();
+        for (&node_id, spec) in map.nodes.iter().filter(|(_, spec)| spec.role != Role::FRAME_RELAY) {
+            let needs_log = spec.role != Role::Gateway
+                || (write_gateways.contains(&node_id) && map.does_follow_log(node_id));
+            for relay in spec.log_sources.iter().filter_map(|source| source.as_relay()) {
+                assert_eq!(map.nodes[&relay].role == Role::FRAME_RELAY, has_frames && !needs_log, "{label}");
+            }
+        }
+    });
+    assert!(relay_count.get() > 0);
+}
+
+#[test]
 fn counts_beyond_the_limits_are_refused() {
     let describe_error = |plan| plan_with(100, 1, plan).unwrap_err().to_string();
     assert_eq!(describe_error(fix_counts(65, 0)), "--stripes 65 is outside the range 0 to 64");

@@ -58,6 +58,28 @@ fn has_transactions(batch: &&CommittedBatch) -> bool {
     !folkring_wire::order::Order::is_order(&batch.transactions)
 }
 
+/// The changes of each transaction, as the feed shows them. Feed blocks do not name a transaction without changes.
+pub(crate) fn list_feed_changes(batch: &CommittedBatch) -> BTreeMap<Revision, Vec<OfferChange>> {
+    if !batch.has_feed_blocks() {
+        let transactions = batch.decode_transactions();
+        return transactions
+            .map(|transaction| (transaction.revision, transaction.list_offer_changes().collect()))
+            .collect();
+    }
+    let (mut changes, mut decoder) = (BTreeMap::<_, Vec<_>>::new(), folkring_compact::Decoder::default());
+    for block in batch.list_feed_blocks() {
+        let add_change = |change: OfferChange| {
+            let (OfferChange::Whole(Offer { version, .. }) | OfferChange::Progress { version, .. }) = change;
+            // A subscriber would drop or repeat a change that is in the wrong block.
+            assert!(version <= block.last_revision && changes.keys().last() <= Some(&version));
+            changes.entry(version).or_default().push(change);
+        };
+        decoder.visit_changes(&block.columns, add_change).expect("a node has encoded the block");
+        changes.entry(block.last_revision).or_default();
+    }
+    changes
+}
+
 fn get_committed_batches(message: &Message) -> impl Iterator<Item = &CommittedBatch> {
     let batches: &[_] = match message {
         Message::FromPublisher(PublisherMessage::Batches { batches, .. })
@@ -109,9 +131,8 @@ impl CommittedLog {
         for batch in get_committed_batches(message) {
             self.record_position(batch.position);
             if batch.position.revision > self.last_revision {
-                for transaction in batch.decode_transactions() {
-                    let list_changes = || transaction.list_offer_changes().collect();
-                    self.projected_changes.entry(transaction.revision).or_insert_with(list_changes);
+                for (revision, changes) in list_feed_changes(batch) {
+                    self.projected_changes.entry(revision).or_insert(changes);
                 }
             }
         }

@@ -59,6 +59,8 @@ pub struct RoleCounts {
     pub zone_relay_levels: Vec<usize>,
     /// Feed relays carry the gateways' projection of the log.
     pub feed_relay_levels: Vec<usize>,
+    /// With stripes, frame relays carry the encoded feed to the feed gateways, and only write gateways receive the log.
+    pub frame_relay_levels: Vec<usize>,
     pub sharing: Sharing,
     /// 1 if the machines carry the planned load with the whole reserve, and 1.5 if they carry it with none.
     pub overcommit: f64,
@@ -154,7 +156,7 @@ impl Model {
             .max(voter_count.max(group_count * ZONE_COUNT).max(proxy_count))
             .next_multiple_of(ZONE_COUNT);
 
-        let plan_relays = |standby_count, edge_count| {
+        let plan_relays = |standby_count, edge_count, has_feed_gateways: bool| {
             // With stripes, the caches subscribe to those.
             let cache_count = match width {
                 Width { partition_count: 0, .. } => proxy_count + standby_count,
@@ -162,13 +164,34 @@ impl Model {
                 _ => 0,
             };
             let idle_count = if width.write_gateways_follow_log { 0 } else { writer_count };
-            let edge_count = usize::saturating_sub(edge_count, idle_count);
-            plan_relays(costs.compute_fan_outs(serial_budget), voter_count - 1, cache_count, edge_count)
+            let fan_outs @ [_, feed_fan_out] = costs.compute_fan_outs(serial_budget);
+            let plan_log_relays = |edge_count, count_gateways: &dyn Fn(usize) -> usize| {
+                plan_log_relays(fan_outs, voter_count - 1, cache_count, edge_count, count_gateways)
+            };
+            // Of the machines that are left, about one in `feed_fan_out` becomes a relay.
+            let [zone_levels, feed_levels] =
+                plan_log_relays(usize::saturating_sub(edge_count, idle_count), &|count| {
+                    count - count / feed_fan_out
+                });
+            if width.stripe_count == 0 || feed_levels.is_empty() || !has_feed_gateways {
+                return [zone_levels, feed_levels, Vec::new()];
+            }
+            let follower_count = writer_count - idle_count;
+            let [zone_levels, feed_levels] =
+                plan_log_relays(follower_count, &|_| follower_count.div_ceil(ZONE_COUNT));
+            let used_count = writer_count + count_relays(&zone_levels) + count_relays(&feed_levels);
+            let machines_per_zone = edge_count.saturating_sub(used_count).div_ceil(ZONE_COUNT);
+            let frame_levels =
+                plan_frame_relays(costs.compute_frame_fan_outs(serial_budget), machines_per_zone);
+            [zone_levels, feed_levels, frame_levels]
         };
         let gateway_count = writer_count.max(ZONE_COUNT) + reader_count.max(ZONE_COUNT);
         let try_layout = |commit_machine_count: usize, standby_count| {
-            let levels =
-                plan_relays(standby_count, machine_count.checked_sub(commit_machine_count + standby_count)?);
+            let levels = plan_relays(
+                standby_count,
+                machine_count.checked_sub(commit_machine_count + standby_count)?,
+                true,
+            );
             let used_count = commit_machine_count + standby_count + count_relays(&levels.concat());
             let sharing = match commit_machine_count < dedicated_count {
                 true => Sharing::Partial { machines_per_zone: used_count / ZONE_COUNT },
@@ -181,8 +204,8 @@ impl Model {
         .or_else(|| try_layout(dedicated_count, 0))
         .or_else(|| try_layout(shared_count, 0));
         let required_cores = commit_cores + (writer_count + reader_count) * parallel_cores;
-        let (sharing, standby_proxy_count, [zone_relay_levels, feed_relay_levels]) =
-            separate_layout.unwrap_or_else(|| (Sharing::Full, 0, plan_relays(0, machine_count)));
+        let (sharing, standby_proxy_count, [zone_relay_levels, feed_relay_levels, frame_relay_levels]) =
+            separate_layout.unwrap_or_else(|| (Sharing::Full, 0, plan_relays(0, machine_count, false)));
         // A relay that shares a machine would only move the load to another role on the write path.
         storage_relay_levels.retain(|_| sharing == Sharing::None);
         let derived_writer_count = if sharing == Sharing::Full { 0 } else { writer_count.max(ZONE_COUNT) };
@@ -196,6 +219,7 @@ impl Model {
             storage_relay_levels,
             zone_relay_levels,
             feed_relay_levels,
+            frame_relay_levels,
             sharing,
             overcommit,
         };
@@ -245,12 +269,14 @@ pub(crate) fn count_relays(levels: &[usize]) -> usize {
 }
 
 /// The levels of zone relays and of feed relays. `proxy_count` proxies or caches are below the former, and `edge_count` machines
-/// are available for relays and for gateways that follow the log.
-fn plan_relays(
+/// are available for relays and for gateways that follow the log. `count_gateways` gives those gateways of one zone from its
+/// machines without zone relays.
+fn plan_log_relays(
     [log_fan_out, feed_fan_out]: [usize; 2],
     follower_count: usize,
     proxy_count: usize,
     edge_count: usize,
+    count_gateways: &dyn Fn(usize) -> usize,
 ) -> [Vec<usize>; 2] {
     // A follower needs the other half of its budget for Raft and for the storage machines.
     if proxy_count + edge_count <= follower_count * (log_fan_out / 2) {
@@ -258,10 +284,7 @@ fn plan_relays(
     }
     let (proxy_count, edge_count) = (proxy_count.div_ceil(ZONE_COUNT), edge_count.div_ceil(ZONE_COUNT));
     if proxy_count == 0 {
-        return [
-            Vec::new(),
-            list_levels(edge_count - edge_count / feed_fan_out, feed_fan_out, MAX_FEED_ROOT_COUNT),
-        ];
+        return [Vec::new(), list_levels(count_gateways(edge_count), feed_fan_out, MAX_FEED_ROOT_COUNT)];
     }
     if proxy_count + edge_count <= 1 + log_fan_out {
         return [vec![1], Vec::new()];
@@ -269,9 +292,21 @@ fn plan_relays(
     let zone_levels = list_levels(proxy_count, log_fan_out, 1);
     let root_count = log_fan_out.saturating_sub(*zone_levels.get(1).unwrap_or(&proxy_count)).max(1);
     let edge_count = edge_count.saturating_sub(zone_levels.iter().sum());
-    // Of these machines, about one in `feed_fan_out` becomes a relay.
-    let feed_levels = list_levels(edge_count - edge_count / feed_fan_out, feed_fan_out, root_count);
+    let feed_levels = list_levels(count_gateways(edge_count), feed_fan_out, root_count);
     [zone_levels, feed_levels]
+}
+
+/// The levels of the fewest frame relays of one zone that supply the gateways on its other `machine_count` machines.
+/// There is one root, because each costs every log server its packets.
+fn plan_frame_relays([root_fan_out, fan_out]: [usize; 2], machine_count: usize) -> Vec<usize> {
+    let list_all_levels = |gateway_count| match gateway_count <= fan_out {
+        true => vec![1],
+        false => [vec![1], list_levels(gateway_count, fan_out, root_fan_out)].concat(),
+    };
+    let covers_machines = |&gateway_count: &usize| {
+        gateway_count + list_all_levels(gateway_count).iter().sum::<usize>() >= machine_count
+    };
+    list_all_levels((0..machine_count).find(covers_machines).unwrap_or(0))
 }
 
 /// The sizes of the levels above `leaf_count` leaves, from a top level of at most `max_root_count` nodes.

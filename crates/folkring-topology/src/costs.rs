@@ -177,10 +177,11 @@ impl Costs {
     pub fn build_feed_gateway(&self) -> Job {
         let feed = Work::from_packets(2.0 * FEED_FRAMES_PER_S)
             + self.compute_data_work(FEED_MEGABYTES_PER_S + self.want_megabytes_per_s, 0.0);
-        Job {
-            repeated: self.compute_stream_work(GATEWAY_MEGABYTES_PER_S, FOLLOWING_LOAD + ENCODING_LOAD),
-            divided: feed * self.feed_count,
-        }
+        let repeated = match self.width.stripe_count {
+            0 => self.compute_stream_work(GATEWAY_MEGABYTES_PER_S, FOLLOWING_LOAD + ENCODING_LOAD),
+            _ => self.compute_stream_work(FEED_MEGABYTES_PER_S, 0.0),
+        };
+        Job { repeated, divided: feed * self.feed_count }
     }
 
     pub fn build_proxy(&self, write_gateway_count: usize) -> Job {
@@ -224,18 +225,21 @@ impl Costs {
     }
 
     /// The log servers of one zone. Each stores its bodies, and sends its part to every consumer of the zone. A sync counts
-    /// as four packets, and the messages to the peers and the sequencers as eight.
+    /// as four packets, and the messages to the peers and the sequencers as eight. It also encodes its part for one
+    /// frame relay, and projects it for `root_count` relays unless no write gateway follows the log.
     pub fn build_log_server(&self, proxy_count: usize, group_count: usize, root_count: usize) -> Job {
         let partition_count = self.width.partition_count;
         let cache_count = (partition_count * CACHE_COPY_COUNT).div_ceil(REPLICA_COUNT);
+        let root_count = root_count * usize::from(self.width.write_gateways_follow_log);
         let megabytes_per_s = 2.0 * CANDIDATE_MEGABYTES_PER_S
             + LOG_MEGABYTES_PER_S * compute_slice_share(group_count) * group_count as f64
             + CACHE_MEGABYTES_PER_S
-                * (compute_slice_share(partition_count.max(1)) * cache_count as f64 + root_count as f64);
+                * (compute_slice_share(partition_count.max(1)) * cache_count as f64 + root_count as f64)
+            + FEED_MEGABYTES_PER_S;
         Job {
-            repeated: self.compute_tick_work(12 + 2 * (group_count + cache_count + root_count)),
+            repeated: self.compute_tick_work(12 + 2 * (group_count + cache_count + root_count + 1)),
             divided: self.compute_tick_work(2 * proxy_count)
-                + self.compute_data_work(megabytes_per_s, LOG_SERVER_LOAD),
+                + self.compute_data_work(megabytes_per_s, LOG_SERVER_LOAD + ENCODING_LOAD),
         }
     }
 
@@ -275,9 +279,17 @@ impl Costs {
 
     /// The children that a zone relay and a feed relay with `budget` can serve.
     pub fn compute_fan_outs(&self, budget: f64) -> [usize; 2] {
-        [CACHE_MEGABYTES_PER_S, GATEWAY_MEGABYTES_PER_S].map(|megabytes_per_s| {
-            let stream_count = budget / self.compute_stream_work(megabytes_per_s, 0.0).get_utilization();
-            (stream_count as usize).saturating_sub(1).max(2)
-        })
+        [CACHE_MEGABYTES_PER_S, GATEWAY_MEGABYTES_PER_S].map(|rate| self.compute_fan_out(rate, budget))
+    }
+
+    /// The children that a frame relay with `budget` can serve if it merges the stripes, and if it does not.
+    pub fn compute_frame_fan_outs(&self, budget: f64) -> [usize; 2] {
+        [budget - self.compute_merge_work().get_utilization(), budget]
+            .map(|budget| self.compute_fan_out(FEED_MEGABYTES_PER_S, budget))
+    }
+
+    fn compute_fan_out(&self, megabytes_per_s: f64, budget: f64) -> usize {
+        let stream_count = budget / self.compute_stream_work(megabytes_per_s, 0.0).get_utilization();
+        (stream_count as usize).saturating_sub(1).max(2)
     }
 }

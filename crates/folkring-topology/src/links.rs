@@ -4,6 +4,7 @@
 //! log:       follower -> top storage relay -> lower storage relays -> machine logs
 //!                                          -> zone relays -> proxies
 //!                                                         -> feed relays -> gateways
+//! frames:    log servers -> frame relays -> feed gateways
 //! requests:  write gateway -> active proxy;  feed gateway or shard -> standby proxy
 //! ```
 //!
@@ -32,7 +33,13 @@ pub fn assign_links(map: &mut ClusterMap) {
     // The nodes that do not follow the log are divided separately, so that each relay has equally many that do.
     let [(gateways, idle_gateways), (mut proxies, idle_proxies)] = [Role::Gateway, Role::Proxy]
         .map(|role| map.list_nodes(role).partition::<Vec<_>, _>(|&node_id| map.does_follow_log(node_id)));
+    let mut frame_levels = divide_into_levels(map, RelayTier::Frame, &counts.frame_relay_levels);
+    let (write_gateways, has_frames) =
+        (map.list_write_gateways(), !list_serving_nodes(map, Role::FRAME_RELAY).is_empty());
+    let (gateways, frame_gateways) =
+        gateways.into_iter().partition(|gateway| !has_frames || write_gateways.contains(gateway));
     feed_levels.push(gateways);
+    frame_levels.extend([frame_gateways, idle_gateways]);
     let caches = map.nodes.iter().filter(|(_, spec)| matches!(spec.role, Role::Cache(_)));
     proxies.extend(caches.map(|(&node_id, _)| node_id));
     let mut storage_levels = Vec::<Vec<_>>::new();
@@ -59,10 +66,12 @@ pub fn assign_links(map: &mut ClusterMap) {
         }
     }
     link_level(map, idle_proxies, &mut parents);
-    feed_levels
-        .into_iter()
-        .chain([idle_gateways])
-        .for_each(|level| link_level(map, level, &mut feed_parents));
+    feed_levels.into_iter().for_each(|level| link_level(map, level, &mut feed_parents));
+    // While the stripes are not in use, the lowest relays of the log encode the frames.
+    if has_frames && counts.width.stripe_count > 0 {
+        feed_parents.clear();
+    }
+    frame_levels.into_iter().for_each(|level| link_level(map, level, &mut feed_parents));
     assign_storage_links(map, &storage_levels);
     assign_stripe_links(map);
     assign_request_targets(map);

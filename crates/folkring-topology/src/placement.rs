@@ -67,12 +67,13 @@ impl<'a> Placement<'a> {
     }
 
     /// The planned number of nodes of each role that has no state.
-    pub fn list_stateless_counts(&self) -> [(Role, usize); 4] {
+    pub fn list_stateless_counts(&self) -> [(Role, usize); 5] {
         [
             (Role::Proxy, self.counts.active_proxy_count + self.counts.standby_proxy_count),
             (Role::STORAGE_RELAY, count_relays(&self.counts.storage_relay_levels)),
             (Role::Relay(RelayTier::Zone), count_relays(&self.counts.zone_relay_levels)),
             (Role::Relay(RelayTier::Feed), count_relays(&self.counts.feed_relay_levels)),
+            (Role::FRAME_RELAY, count_relays(&self.counts.frame_relay_levels)),
         ]
     }
 

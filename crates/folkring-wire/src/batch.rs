@@ -2,6 +2,7 @@
 
 mod decoding;
 mod encoding;
+mod frames;
 mod generation;
 mod positions;
 mod projection;
@@ -24,6 +25,7 @@ use smallvec::SmallVec;
 
 pub use self::decoding::{TransactionReader, take_transaction};
 pub use self::encoding::{Record, TransactionWriter};
+pub use self::frames::{FeedBlock, FeedBlockBuilder, MAX_FRAME_ROW_COUNT, merge_feed_blocks};
 pub use self::generation::LogGeneration;
 pub use self::positions::RecentPositions;
 pub use self::projection::Projection;
@@ -60,7 +62,7 @@ pub struct CommittedBatch {
     pub log_time: UnixMillis,
     /// Takes effect after the transactions. Every slice carries it.
     pub control: Option<Control>,
-    /// [`Transaction`]s in revision order, from a [`TransactionWriter`]. Empty if there is none.
+    /// [`Transaction`]s in revision order, from a [`TransactionWriter`], or their [`FeedBlock`]s. Empty if there is none.
     pub transactions: Bytes,
 }
 

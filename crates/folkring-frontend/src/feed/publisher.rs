@@ -96,7 +96,15 @@ impl Publisher<'_> {
 
     fn push_batch(&mut self, batch: CommittedBatch, summary: BatchSummary) {
         let BatchSummary { loop_count, change_count, skipped_count } = summary;
-        if self.service.metrics.feed_stream_count.get() == 0
+        let has_feed_blocks = batch.has_feed_blocks();
+        if has_feed_blocks {
+            for block in batch.list_feed_blocks() {
+                self.builder.push_block(block, batch.log_time);
+                if self.builder.is_full() {
+                    self.publish_frame();
+                }
+            }
+        } else if self.service.metrics.feed_stream_count.get() == 0
             && !self.builder.has_transactions()
             && let Some(frame) = Frame::create_deferred(&batch)
         {
@@ -116,10 +124,10 @@ impl Publisher<'_> {
             .transaction_count
             .inc_by(batch.position.revision.0 - batch.previous.revision.0 + skipped_count);
         metrics.feed_change_count.inc_by(change_count);
-        if skipped_count > 0 {
+        metrics.loop_count.inc_by(loop_count);
+        if skipped_count > 0 || has_feed_blocks {
             *self.service.feed.recent_loops.lock() = Default::default();
         } else if loop_count > 0 {
-            metrics.loop_count.inc_by(loop_count);
             self.service.feed.recent_loops.lock().push_batch(batch);
         }
     }

@@ -9,6 +9,7 @@ use folkring_wire::batch::CommittedBatch;
 use rand::RngExt;
 
 use super::{Clients, Purpose, Timer, select_gateway};
+use crate::committed_log::list_feed_changes;
 use crate::{Cluster, MILLISECOND, Microseconds, cluster::Input, history::convert_transaction};
 
 const CHECK_INTERVAL: Microseconds = 300 * MILLISECOND;
@@ -31,11 +32,13 @@ impl Subscriber {
         let position = self.get_position();
         let after_revision = batch.previous.revision.max(position);
         if self.cursor.handle_frame(after_revision.0, batch.position.revision.0, now).is_ok() {
-            for transaction in
-                batch.decode_transactions().filter(|transaction| transaction.revision > position)
-            {
-                let changes: Vec<_> = transaction.list_offer_changes().collect();
-                events.push(convert_transaction(self.subscriber_id, now, transaction.revision, &changes));
+            let mut changes = list_feed_changes(batch);
+            if batch.has_feed_blocks() {
+                (after_revision.0 + 1..batch.position.revision.0)
+                    .for_each(|revision| _ = changes.entry(Revision(revision)).or_default());
+            }
+            for (&revision, changes) in changes.range(position.next()..) {
+                events.push(convert_transaction(self.subscriber_id, now, revision, changes));
             }
         }
     }

@@ -1,5 +1,7 @@
 //! The change feed and the log stream: gaps, expiry, forks and divergent replicas.
 
+mod frame_relays;
+
 use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig};
 use folkring_wire::batch::{CommittedBatch, TransactionWriter};

@@ -194,6 +194,7 @@ mod tests {
     #[test]
     fn relay_refuses_a_subscriber_that_needs_more_than_its_projection() {
         for (tier, expected) in [
+            (RelayTier::Frame, [true, false, false, false]),
             (RelayTier::Feed, [true, false, false, false]),
             (RelayTier::Zone, [true, true, false, false]),
             (RelayTier::StorageGroup, [true; 4]),

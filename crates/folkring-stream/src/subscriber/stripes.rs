@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use folkring_role::Context;
-use folkring_wire::batch::{CommittedBatch, Control, LogGeneration, Position};
+use folkring_wire::batch::{CommittedBatch, Control, LogGeneration, Position, merge_feed_blocks};
 use folkring_wire::map::{LogSource, ServiceState, StripeId};
 use folkring_wire::stripe::merge_transactions;
 use folkring_wire::{Instant, Message, NodeId};
@@ -49,7 +49,11 @@ impl Stripes {
         let Some(parts) = stripe_ids.iter().map(find_part).collect::<Option<Vec<_>>>() else {
             return Err(stripe_ids.iter().filter(|&stripe_id| find_part(stripe_id).is_none()).collect());
         };
-        let transactions = merge_transactions(parts.iter().map(|part| &part.transactions));
+        // A log server whose map lacks this node sends its transactions.
+        let transactions = match parts.iter().any(|part| part.has_feed_blocks()) {
+            true => merge_feed_blocks(parts),
+            false => merge_transactions(parts.iter().map(|part| &part.transactions)),
+        };
         Ok(CommittedBatch { transactions, control: None, ..*part })
     }
 

@@ -5,12 +5,13 @@
 //! are at the start and the end of a record, so a projection copies the rest without decoding it. See
 //! `journal/leader-roofline.md`.
 
+use bytes::Bytes;
 use folkring_book::OfferStatus;
 
 use super::decoding::RecordPrefix;
 use super::encoding::{HAS_EARLIER_FILLS, HAS_PREVIOUS_VERSION, HAS_SLOT_COUNT, STATUS_SHIFT};
 use super::tag::{KIND_MASK, LOOP, REQUEST_FLAGS_MASK};
-use super::{CommittedBatch, LoggedRequest, TransactionReader, TransactionWriter};
+use super::{CommittedBatch, LoggedRequest, TransactionReader, TransactionWriter, merge_feed_blocks};
 use crate::Role;
 use crate::codec::append_varints;
 use crate::map::RelayTier;
@@ -21,6 +22,8 @@ pub(super) const SAMPLED_LOOP_COUNT: usize = 8;
 /// Each projection can be derived from a greater one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Projection {
+    /// Only what the change feed sends, already [encoded](super::frames).
+    Frames,
     ForGateways,
     ForProxies,
     /// Omits nothing.
@@ -38,16 +41,26 @@ impl Projection {
     /// The least that a node with `role` needs, for itself and for its subscribers.
     pub fn from_role(role: Role) -> Self {
         match role {
-            _ if role == Role::Gateway || role.is_feed_relay() => Self::ForGateways,
+            // A gateway below a frame relay does without its stale filter.
+            Role::Gateway | Role::FRAME_RELAY => Self::Frames,
+            _ if role.is_feed_relay() => Self::ForGateways,
             Role::Proxy | Role::Cache(_) | Role::Relay(RelayTier::Zone) => Self::ForProxies,
             _ => Self::Whole,
         }
     }
 
     pub fn project_batch(self, batch: &CommittedBatch) -> CommittedBatch {
-        if self == Self::Whole {
-            return batch.clone();
-        }
+        let transactions = match self {
+            Self::Whole => return batch.clone(),
+            Self::Frames => merge_feed_blocks([batch]),
+            Self::ForGateways | Self::ForProxies => self.project_transactions(batch),
+        };
+        let mut projected = CommittedBatch { transactions, control: batch.control.clone(), ..*batch };
+        projected.remove_dependencies();
+        projected
+    }
+
+    fn project_transactions(self, batch: &CommittedBatch) -> Bytes {
         let mut writer = TransactionWriter::with_capacity(batch.transactions.len());
         let (mut reader, mut loop_count) = (TransactionReader::new(&batch.transactions), 0);
         while let Some(RecordPrefix { record, tag, slot_words, mut fields }) = reader.take_prefix() {
@@ -77,10 +90,7 @@ impl Projection {
                 tag & !REQUEST_FLAGS_MASK | request_flags
             });
         }
-        let mut projected =
-            CommittedBatch { transactions: writer.into_bytes(), control: batch.control.clone(), ..*batch };
-        projected.remove_dependencies();
-        projected
+        writer.into_bytes()
     }
 }
 

@@ -174,6 +174,44 @@ fn feed_columns_equal_those_of_the_offer_changes() {
 }
 
 #[test]
+fn feed_blocks_of_parts_merge_to_the_changes_of_their_entry() {
+    let mut max_block_count = 0;
+    for seed in 0..100 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let terms = Vec::from_iter((0..[0, 1, 40, 4_000][seed as usize % 4]).map(|_| draw_terms(random)));
+        let transactions = Vec::from_iter(
+            (128..).zip(&terms).map(|(revision, terms)| draw_transaction(random, Revision(revision), terms)),
+        );
+        let mut parts = [const { Vec::new() }; 3];
+        for body in transactions.chunks(1 + transactions.len() / random.random_range(1..8)) {
+            parts[random.random_range(0..3)].extend_from_slice(body);
+        }
+        let mut parts = parts.map(|part| build_batch(&part, 0));
+        assert!(!parts.iter().any(CommittedBatch::has_feed_blocks));
+        // The last part arrives as transactions.
+        parts[..2].iter_mut().for_each(|part| *part = Projection::Frames.project_batch(part));
+        let merged = CommittedBatch { transactions: merge_feed_blocks(&parts), ..parts[0].clone() };
+        assert_eq!(merged.has_feed_blocks(), !transactions.is_empty());
+        assert!(!crate::order::Order::is_order(&merged.transactions));
+
+        let (blocks, mut rest) = (merged.list_feed_blocks(), &transactions[..]);
+        for block in &blocks {
+            let mut expected = FeedBlockBuilder::default();
+            let count = rest.partition_point(|transaction| transaction.revision <= block.last_revision);
+            let block_transactions = rest.split_off(..count).unwrap();
+            for transaction in block_transactions {
+                assert!(expected.encoder.count_rows() < MAX_FRAME_ROW_COUNT);
+                expected.push_transaction(transaction);
+            }
+            assert_eq!(Some(block), expected.take_block().as_ref());
+        }
+        assert!(rest.is_empty());
+        max_block_count = max_block_count.max(blocks.len());
+    }
+    assert!(max_block_count > 5);
+}
+
+#[test]
 fn projections_keep_changes_terms_and_the_required_fingerprints() {
     use super::Projection::{ForGateways, ForProxies};
     let (mut omitted_body_count, mut omitted_request_count) = (0, 0);

@@ -125,6 +125,7 @@ impl ClusterMap {
             Role::Proxy if standby_proxies.contains(&node_id) => "standby proxy",
             Role::Relay(RelayTier::Zone) => "zone relay",
             Role::Relay(RelayTier::Feed) => "feed relay",
+            Role::FRAME_RELAY => "frame relay",
             Role::STORAGE_RELAY => "storage relay",
             Role::MachineLog => "machine log",
             Role::LogServer(_) => "log server",

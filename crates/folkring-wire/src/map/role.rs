@@ -20,6 +20,8 @@ pub enum RelayTier {
     FeedGroup,
     /// The gateways' projection of the log.
     Feed,
+    /// The encoded frames of the feed, for the feed gateways of a cluster with stripes.
+    Frame,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,12 +39,19 @@ pub enum Role {
 
 impl Role {
     pub const STORAGE_RELAY: Self = Self::Relay(RelayTier::StorageGroup);
+    pub const FRAME_RELAY: Self = Self::Relay(RelayTier::Frame);
 
     /// Whether only gateways are below a node with this role.
     pub fn is_feed_relay(self) -> bool {
         matches!(
             self,
-            Self::Relay(RelayTier::FeedRoot | RelayTier::Trunk | RelayTier::FeedGroup | RelayTier::Feed)
+            Self::Relay(
+                RelayTier::FeedRoot
+                    | RelayTier::Trunk
+                    | RelayTier::FeedGroup
+                    | RelayTier::Feed
+                    | RelayTier::Frame
+            )
         )
     }
 
@@ -66,7 +75,7 @@ impl Role {
 }
 
 /// Stored maps encode a relay or a machine log as an index into this list.
-const FORWARDING_ROLES: [Role; 7] = [
+const FORWARDING_ROLES: [Role; 8] = [
     Role::Relay(RelayTier::Zone),
     Role::STORAGE_RELAY,
     Role::MachineLog,
@@ -74,6 +83,7 @@ const FORWARDING_ROLES: [Role; 7] = [
     Role::Relay(RelayTier::Trunk),
     Role::Relay(RelayTier::FeedGroup),
     Role::Relay(RelayTier::Feed),
+    Role::FRAME_RELAY,
 ];
 
 #[derive(Serialize, Deserialize)]

@@ -152,6 +152,13 @@ impl ClusterMap {
         }
     }
 
+    /// Whether `node_id` receives the feed's frames in place of the log, and so can keep no stale filter.
+    pub fn is_below_frame_relay(&self, node_id: NodeId) -> bool {
+        let find_source_role =
+            || Some(self.nodes.get(&self.nodes.get(&node_id)?.log_sources.first()?.as_relay()?)?.role);
+        find_source_role() == Some(Role::FRAME_RELAY)
+    }
+
     /// The zone of `node_id` comes first. Half of a zone's nodes prefer each other zone, which divides the load of a
     /// node that fails.
     fn sort_by_zone_distance(&self, node_id: NodeId, mut others: Vec<NodeId>) -> Vec<NodeId> {
