@@ -49,6 +49,8 @@ pub fn execute_command(map: &mut ClusterMap, command: AdminCommand, now: UnixMil
                 (next.extension.is_growth_pending, next.extension.surge_load) = (true, None);
             }
         }
+        // The leader has checked the machines' builds.
+        AdminCommand::FinalizeUpgrade { version } => crate::upgrade::start_finalization(&mut next, version),
         // The leader removes the jump before it executes commands.
         AdminCommand::ConfirmTime => {}
     }

@@ -15,6 +15,7 @@ mod slots;
 mod slow_machines;
 #[cfg(test)]
 mod tests;
+pub mod upgrade;
 mod width;
 
 use std::collections::{BTreeMap, BTreeSet};

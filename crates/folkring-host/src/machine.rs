@@ -15,7 +15,9 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use folkring_wire::build::get_supported_versions;
+use folkring_wire::version::UnsupportedVersion;
 use folkring_wire::{ClusterMap, MachineId, NodeId, Role};
 use rustix::process::{Flock, FlockType, Pid, Signal};
 use serde::{Deserialize, Serialize};
@@ -49,10 +51,20 @@ pub struct ProcessState {
 
 impl Machine {
     /// The newer of the bundle's map and the saved one. An unreadable saved map is ignored, because the
-    /// nodes obtain the current one from their peers.
+    /// nodes obtain the current one from their peers. Fails if this build cannot run the map's cluster version.
     pub fn read_map(&self) -> Result<SavedMap> {
+        let saved = self.read_newest_map()?;
+        (get_supported_versions().check_version(saved.map.cluster_version()))
+            .with_context(|| format!("cannot use {}", self.data_directory.display()))?;
+        Ok(saved)
+    }
+
+    fn read_newest_map(&self) -> Result<SavedMap> {
         let initial = SavedMap::read(&self.bundle.path)?;
-        let Ok(saved) = SavedMap::read(&self.data_directory) else { return Ok(initial) };
+        let saved = match SavedMap::read(&self.data_directory) {
+            Err(error) if !error.is::<UnsupportedVersion>() => return Ok(initial),
+            result => result?,
+        };
         ensure!(
             (saved.cluster_id, saved.map.epoch) == (initial.cluster_id, initial.map.epoch),
             "{} belongs to cluster {} with epoch {}, but the bundle is for cluster {} with epoch {}",
@@ -63,6 +75,14 @@ impl Machine {
             initial.map.epoch
         );
         Ok(std::cmp::max_by_key(initial, saved, |candidate| candidate.map.version))
+    }
+
+    /// Fails if this build cannot start the machine. It writes nothing.
+    pub fn check_files(&self) -> Result<()> {
+        let map = self.read_map()?.map;
+        self.check_membership(&map)?;
+        self.bundle.read_config()?.build_settings(&map)?;
+        (!map.is_local).then(|| self.bundle.read_credentials(self.machine_id)).transpose().map(drop)
     }
 
     pub fn check_membership(&self, map: &ClusterMap) -> Result<()> {
@@ -89,7 +109,7 @@ impl Machine {
         self.read_process_table().map(|table| table.nodes).unwrap_or_default()
     }
 
-    /// Whether the supervisor runs a release whose nodes cannot exchange messages with those of this one.
+    /// Whether the supervisor runs release 0.2.0 or earlier, whose nodes cannot exchange messages with later ones.
     pub fn runs_other_wire_version(&self) -> bool {
         self.read_process_table().is_some_and(|table| table.wire_version != Some(WIRE_VERSION))
     }

@@ -38,7 +38,7 @@ impl MachineMonitor {
         let uptime = Duration::from_micros(context.now.0);
         if self.map_version != context.map().version {
             self.map_version = context.map().version;
-            report.version = env!("CARGO_PKG_VERSION").into();
+            report.version = folkring_wire::build::get_release().into();
             report.setting_overrides = list_overrides(&context.settings, context.map());
             report.setting_overrides.extend(self.bundle_values.clone());
             report.disk_reserve_bytes = context.settings.disk_reserve_bytes;

@@ -172,6 +172,8 @@ impl Node {
             role: self.role.get_status(&self.context),
             counters: self.context.counters().iter().map(|(&name, &value)| (name.into(), value)).collect(),
             machine: self.machine_report.clone(),
+            versions: self.context.supported_versions,
+            promise: self.context.promise,
         }
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use folkring_book::UnixMillis;
 use folkring_route::RoutePolicy;
 use folkring_wire::map::NodeSpec;
+use folkring_wire::version::{ClusterVersion, Finalization, VersionRange};
 use folkring_wire::{ClusterMap, Instant, Message, NodeId, Settings};
 
 use crate::background::BackgroundBudget;
@@ -85,6 +86,10 @@ pub struct Context {
     pub machine_memory_bytes: Option<u64>,
     /// A server's driver sets it.
     pub advise_huge_pages: Option<MemoryAdvisor>,
+    /// The simulator sets it to emulate another build.
+    pub supported_versions: VersionRange,
+    /// The driver sets it once the machine's disk refuses the builds that do not support this attempt's version.
+    pub promise: Option<Finalization>,
     pub background_budget: BackgroundBudget,
     pub tick_clock: TickClock,
     map: Arc<ClusterMap>,
@@ -106,6 +111,8 @@ impl Context {
             stolen_percent: 0,
             machine_memory_bytes: None,
             advise_huge_pages: None,
+            supported_versions: folkring_wire::build::get_supported_versions(),
+            promise: None,
             background_budget: BackgroundBudget::default(),
             tick_clock: TickClock::new(&settings),
             settings,
@@ -119,6 +126,12 @@ impl Context {
     /// The newest committed map that this node has seen. It can be ahead of the node's log position.
     pub fn map(&self) -> &Arc<ClusterMap> {
         &self.map
+    }
+
+    /// Selects the formats of what this node sends and stores. Like [`Self::map`], it can be ahead of the node's log position, so a
+    /// rule on which replicas must agree takes its version from the log instead.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.map.cluster_version()
     }
 
     /// Under load, each link carries one batch and the log gains one entry in this time.
@@ -163,6 +176,10 @@ impl Context {
     /// Adopts a committed map unless a newer one is known.
     pub fn update_map(&mut self, map: &Arc<ClusterMap>) {
         if map.version > self.map.version {
+            // This build must not store the map either, because it may have decoded only a part of it.
+            if let Err(error) = self.supported_versions.check_stored_version(map.cluster_version()) {
+                return self.stop_node(error.to_string());
+            }
             self.map = map.clone();
             self.actions.push(Action::SaveMap(map.clone()));
         }

@@ -3,6 +3,7 @@
 use folkring_topology::TopologyOptions;
 use folkring_wire::Settings;
 use folkring_wire::map::{Load, Plan};
+use folkring_wire::version::{SUPPORTED_VERSIONS, VersionRange};
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{MILLISECOND, Microseconds, Random};
@@ -24,6 +25,8 @@ pub struct SimulationConfig {
     pub is_traced: bool,
     /// Shards move their history to [`crate::Cluster::archive`].
     pub has_archive: bool,
+    /// The build of a machine until [`crate::Cluster::install_build`]. The cluster starts at its newest version.
+    pub initial_build: VersionRange,
 }
 
 fn select_value<T: Copy>(random: &mut Random, values: &[T]) -> T {
@@ -58,6 +61,7 @@ impl SimulationConfig {
             counts_traffic: false,
             is_traced: false,
             has_archive: false,
+            initial_build: SUPPORTED_VERSIONS,
         }
     }
 

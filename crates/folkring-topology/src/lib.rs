@@ -108,6 +108,7 @@ pub fn plan_cluster(
         ..ClusterMap::default()
     };
     map.extension.has_stable_prefix = true;
+    map.extension.cluster_version = folkring_wire::build::get_supported_versions().newest;
     (map.extension.layout.plan, map.extension.wide.plan) = (options.plan, options.wide_plan);
     check_plan(&map)?;
     (0..).zip(&options.core_counts).for_each(|(index, &count)| map.set_core_count(MachineId(index), count));

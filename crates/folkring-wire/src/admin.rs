@@ -56,6 +56,10 @@ pub enum AdminCommand {
     ChangeControls(ControlCommand),
     /// Changes the planned load or the counts of the wide path. The controller then moves toward the new layout.
     SetLayout(crate::map::LayoutChange),
+    /// Starts to raise the cluster version. It is refused unless every machine reports a build whose newest version is `version`.
+    FinalizeUpgrade {
+        version: crate::version::ClusterVersion,
+    },
 }
 
 impl AdminCommand {

@@ -5,6 +5,7 @@
 pub mod admin;
 pub mod backup;
 pub mod batch;
+pub mod build;
 pub mod certification;
 pub mod codec;
 pub mod credit;
@@ -27,6 +28,7 @@ pub mod task;
 pub mod tick;
 mod time;
 pub mod validation;
+pub mod version;
 
 pub use map::{ClusterMap, MachineId, NodeId, Role, ShardId};
 pub use message::{Channel, Message};

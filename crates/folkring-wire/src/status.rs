@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 use crate::codec::{decode_value, encode_value};
+use crate::version::{Finalization, VersionRange};
 
 /// The share of its runnable time in which the hypervisor has recently not run the node's machine.
 pub const CONTENTION_GAUGE: &str = "cpu_contention_percent";
@@ -49,7 +50,7 @@ impl RoleStatus {
 /// What a node's process knows about its machine. It usually encodes to about 130 bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MachineReport {
-    /// The release of the node's binary.
+    /// The release and the commit of the node's binary.
     pub version: CompactString,
     /// The settings whose values are not the defaults, and the other parts of the bundle on which machines must agree.
     pub setting_overrides: BTreeMap<String, String>,
@@ -96,6 +97,10 @@ pub struct NodeStatus {
     pub role: RoleStatus,
     pub counters: Vec<(CompactString, u64)>,
     pub machine: Option<MachineReport>,
+    /// Those that the node's build supports.
+    pub versions: VersionRange,
+    /// The last attempt for which this process knows that its machine has stored a promise.
+    pub promise: Option<Finalization>,
 }
 
 /// A [`NodeStatus`] that relays and the leader pass on without decoding it.
@@ -107,6 +112,8 @@ pub struct NodeHealth {
     pub own_delay: Duration,
     pub load: NodeLoad,
     pub has_low_disk_space: bool,
+    pub versions: VersionRange,
+    pub promise: Option<Finalization>,
     encoded_status: Bytes,
 }
 
@@ -126,6 +133,8 @@ impl NodeHealth {
                 feed_count: get_gauge(FEEDS_GAUGE),
             },
             has_low_disk_space: status.machine.as_ref().is_some_and(MachineReport::has_low_disk_space),
+            versions: status.versions,
+            promise: status.promise,
             encoded_status,
         }
     }

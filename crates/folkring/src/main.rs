@@ -9,15 +9,21 @@ mod signals;
 
 use std::io::Write;
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
 
 use crate::commands::Command;
 use crate::globals::Globals;
 
+/// The package version and, as its build metadata, the commit. `build.rs` sets it.
+const RELEASE: &str = env!("FOLKRING_RELEASE");
+static VERSION_TEXT: LazyLock<String> =
+    LazyLock::new(|| format!("{RELEASE} ({})", folkring_wire::build::get_supported_versions()));
+
 /// A clearing house for multi-party barter loops.
 #[derive(Parser)]
-#[command(name = "folkring", version)]
+#[command(name = "folkring", version = VERSION_TEXT.as_str())]
 struct Cli {
     #[command(flatten)]
     globals: Globals,
@@ -32,6 +38,7 @@ struct Cli {
 struct ReportedFailure;
 
 fn main() -> ExitCode {
+    folkring_wire::build::set_release(RELEASE);
     let Cli { globals, command } = Cli::try_parse().unwrap_or_else(|error| exit_with_usage(&error));
     let Err(error) = command.run(&globals) else { return ExitCode::SUCCESS };
     if !error.is::<ReportedFailure>() {

@@ -187,7 +187,8 @@ impl Model {
             let delay_ms = self.delays_ms.get(&spec.machine_id);
             let counters =
                 delay_ms.map(|&delay_ms| (OWN_DELAY_GAUGE.into(), delay_ms * 1_000)).into_iter().collect();
-            let mut status = NodeStatus { node_id, map_version: map.version, role, counters, machine: None };
+            let mut status =
+                NodeStatus { node_id, map_version: map.version, role, counters, ..Default::default() };
             status.machine =
                 Some(MachineReport { disk_free_bytes: self.free_bytes, ..MachineReport::default() });
             if self.filling_machines.contains(&spec.machine_id) {

@@ -2,6 +2,8 @@
 //!
 //! Storage format 2 has the map in the file `map`, formats 3 and 4 in `map-3`, and format 5 in `map-5`. An upgrade leaves `map-3`
 //! as it is, because the previous command line reads the endpoints from it and cannot decode a later map.
+//!
+//! `map-5` begins with a [`Requirement`], so it also guards its directory against a build that is too old. Later releases keep that name.
 
 use std::fs;
 use std::path::Path;
@@ -9,11 +11,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use folkring_wire::ClusterMap;
+use folkring_wire::build::get_supported_versions;
+use folkring_wire::version::{ClusterVersion, UnsupportedVersion};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::files::{open_private_file, remove_file, write_file};
-use crate::transport::frame::{FrameWriter, decode_frames};
+use crate::transport::frame::{FrameWriter, take_payload};
 
 const FILE_NAME: &str = "map-5";
 const FORMAT_3_FILE_NAME: &str = "map-3";
@@ -28,22 +32,29 @@ pub struct SavedMap {
     pub map: Arc<ClusterMap>,
 }
 
-impl SavedMap {
-    pub fn read(directory: &Path) -> Result<Self> {
-        let mut paths = [FILE_NAME, FORMAT_3_FILE_NAME].map(|name| directory.join(name)).into_iter();
-        let path = paths.find(|path| path.exists()).unwrap_or_else(|| directory.join(FILE_NAME));
-        if !path.exists()
-            && let Ok(saved) = Self::read_file(&directory.join(FORMAT_2_FILE_NAME))
-        {
-            return Ok(saved);
-        }
-        Self::read_file(&path)
-    }
+/// The versions that a build must support to use the directory. Every release must decode it, so its layout never changes.
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+struct Requirement {
+    cluster_version: ClusterVersion,
+    /// See [`folkring_wire::version::Finalization`].
+    promised_version: Option<ClusterVersion>,
+}
 
-    fn read_file(path: &Path) -> Result<Self> {
-        let saved = read_frame(path)?;
-        ensure!(!saved.map.shards.is_empty(), "{} has no shards", path.display());
-        Ok(saved)
+impl Requirement {
+    fn check_build(self) -> Result<()> {
+        let supported = get_supported_versions();
+        supported.check_stored_version(self.cluster_version)?;
+        supported.check_stored_version(self.promised_version.unwrap_or_default()).context(
+            "`folkring cluster finalize-upgrade` was running when this machine stopped; start it with the newer release, \
+             and roll back only if `folkring cluster status` then still shows the old cluster version",
+        )
+    }
+}
+
+impl SavedMap {
+    /// The error is an [`UnsupportedVersion`] if this build is too old for `directory`.
+    pub fn read(directory: &Path) -> Result<Self> {
+        Ok(read_newest_file(directory)?.1)
     }
 
     pub fn remove_files(directory: &Path) -> Result<()> {
@@ -52,37 +63,71 @@ impl SavedMap {
             .try_for_each(|name| remove_file(&directory.join(name)))
     }
 
-    /// Stores this map unless `directory` holds one that is as new. Returns whether it was stored.
+    /// Stores this map unless the bundle `directory` holds one that is as new. Returns whether it was stored.
     pub fn write_if_newer(&self, directory: &Path) -> Result<bool> {
-        let format_2_path = directory.join(FORMAT_2_FILE_NAME);
-        let is_newer = || {
-            Self::read(directory).ok().is_none_or(|old| {
-                old.map.version < self.map.version
-                    || (old.map.version == self.map.version && Self::read_file(&format_2_path).is_ok())
-            })
+        self.write_with_requirement(directory, None)
+    }
+
+    /// Like [`Self::write_if_newer`], for a machine's data directory. It also stores the promise for the map's finalization if this
+    /// build supports that, and releases any earlier one.
+    pub fn write_with_promise(&self, data_directory: &Path) -> Result<bool> {
+        let finalization = self.map.find_supported_finalization(get_supported_versions());
+        self.write_with_requirement(data_directory, finalization.map(|finalization| finalization.version))
+    }
+
+    fn write_with_requirement(
+        &self,
+        directory: &Path,
+        promised_version: Option<ClusterVersion>,
+    ) -> Result<bool> {
+        let has_format_2_map = || read_file(directory, FORMAT_2_FILE_NAME).is_ok();
+        let is_newer = || match read_newest_file(directory) {
+            Ok((old_requirement, old)) if old.map.version == self.map.version => {
+                Ok(old_requirement.promised_version < promised_version || has_format_2_map())
+            }
+            Ok((_, old)) => Ok(old.map.version < self.map.version),
+            Err(error) if error.is::<UnsupportedVersion>() => Err(error),
+            Err(_) => Ok(true),
         };
-        if !is_newer() {
+        // The lock's holder may not have synced its file yet, and a promise must be durable when this returns.
+        if promised_version.is_none() && !is_newer()? {
             return Ok(false);
         }
         let lock = open_private_file(&directory.join("map.lock"))?;
         lock.lock()?;
-        if !is_newer() {
-            return Ok(false);
+        if !is_newer()? {
+            return crate::files::sync_parent_directory(&directory.join(FILE_NAME)).map(|()| false);
         }
-        write_frame(&directory.join(FILE_NAME), self)?;
-        if Self::read_file(&format_2_path).is_ok() {
-            write_frame(&format_2_path, &(Uuid::nil(), EMPTY_FORMAT_2_MAP))?;
+        let requirement = Requirement { cluster_version: self.map.cluster_version(), promised_version };
+        write_frame(&directory.join(FILE_NAME), &(requirement, self))?;
+        if has_format_2_map() {
+            write_frame(&directory.join(FORMAT_2_FILE_NAME), &(Uuid::nil(), EMPTY_FORMAT_2_MAP))?;
         }
         Ok(true)
     }
 }
 
-fn read_frame(path: &Path) -> Result<SavedMap> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let mut saved = None;
-    decode_frames(&bytes, |value| saved = Some(value))
-        .with_context(|| format!("invalid file {}", path.display()))?;
-    saved.with_context(|| format!("{} is truncated", path.display()))
+fn read_newest_file(directory: &Path) -> Result<(Requirement, SavedMap)> {
+    match [FILE_NAME, FORMAT_3_FILE_NAME].into_iter().find(|name| directory.join(name).exists()) {
+        Some(name) => read_file(directory, name),
+        None => read_file(directory, FORMAT_2_FILE_NAME).or_else(|_| read_file(directory, FILE_NAME)),
+    }
+}
+
+fn read_file(directory: &Path, name: &str) -> Result<(Requirement, SavedMap)> {
+    let path = directory.join(name);
+    let describe_damage = || format!("invalid file {}", path.display());
+    let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let payload = (take_payload(&mut &bytes[..]).with_context(describe_damage)?)
+        .with_context(|| format!("{} is truncated", path.display()))?;
+    let (requirement, payload) = match name {
+        FILE_NAME => postcard::take_from_bytes(payload).with_context(describe_damage)?,
+        _ => (Requirement::default(), payload),
+    };
+    requirement.check_build().with_context(|| format!("cannot use {}", directory.display()))?;
+    let saved: SavedMap = postcard::from_bytes(payload).with_context(describe_damage)?;
+    ensure!(!saved.map.shards.is_empty(), "{} has no shards", path.display());
+    Ok((requirement, saved))
 }
 
 fn write_frame(path: &Path, value: &impl Serialize) -> Result<()> {
@@ -112,6 +157,23 @@ mod tests {
             [false, true]
         );
         assert_eq!(SavedMap::read(directory.path()).unwrap().map.version, 8);
-        assert_eq!(read_frame(&old_path).unwrap().map.version, 7);
+        assert_eq!(read_file(directory.path(), "map-3").unwrap().1.map.version, 7);
+    }
+
+    #[test]
+    fn directory_of_a_newer_or_promised_version_is_refused_and_not_overwritten() {
+        let newer = ClusterVersion(get_supported_versions().newest.0 + 1);
+        let map = plan_cluster(vec![Default::default(); 3], &Default::default()).unwrap();
+        let saved = SavedMap { cluster_id: Uuid::max(), map: Arc::new(map) };
+        for requirement in [
+            Requirement { cluster_version: newer, promised_version: None },
+            Requirement { promised_version: Some(newer), ..Requirement::default() },
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            write_frame(&directory.path().join(FILE_NAME), &(requirement, "an unknown layout")).unwrap();
+            assert!(SavedMap::read(directory.path()).err().unwrap().is::<UnsupportedVersion>());
+            assert!(saved.write_with_promise(directory.path()).unwrap_err().is::<UnsupportedVersion>());
+            assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+        }
     }
 }

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub const FORMAT_VERSION: u8 = 2;
-/// The version of the messages between nodes. Nodes with different versions refuse each other.
+/// The first byte of a hello. It no longer changes, because the hello's cluster versions select the messages.
 pub const WIRE_VERSION: u8 = 6;
 pub const HEADER_BYTES: usize = 9;
 /// The largest encoded message. A sender drops a larger one and reports the link as down.
@@ -136,22 +136,30 @@ pub fn decode_frames<M: DeserializeOwned>(
     mut deliver_message: impl FnMut(M),
 ) -> Result<usize, FrameError> {
     let mut remaining = input;
-    while let Some(header) = remaining.first_chunk::<HEADER_BYTES>() {
-        let frame_length = get_frame_length(header, MAX_PAYLOAD_BYTES)?;
-        let Some(mut payload) = remaining.get(HEADER_BYTES..frame_length) else { break };
-        let expected = u32::from_le_bytes([header[5], header[6], header[7], header[8]]);
-        let actual = crc32fast::hash(payload);
-        if actual != expected {
-            return Err(FrameError::ChecksumMismatch { expected, actual });
-        }
+    while let Some(mut payload) = take_payload(&mut remaining)? {
         while !payload.is_empty() {
             let (message, rest) = postcard::take_from_bytes(payload)?;
             deliver_message(message);
             payload = rest;
         }
-        remaining = &remaining[frame_length..];
     }
     Ok(input.len() - remaining.len())
+}
+
+/// Verifies the frame at the start of `input` and advances past it. Returns `None` if it is incomplete.
+pub fn take_payload<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, FrameError> {
+    let Some(header) = input.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+    let Some(frame) = input.split_off(..get_frame_length(header, MAX_PAYLOAD_BYTES)?) else {
+        return Ok(None);
+    };
+    let payload = &frame[HEADER_BYTES..];
+    let expected = u32::from_le_bytes([header[5], header[6], header[7], header[8]]);
+    let actual = crc32fast::hash(payload);
+    if actual == expected {
+        Ok(Some(payload))
+    } else {
+        Err(FrameError::ChecksumMismatch { expected, actual })
+    }
 }
 
 fn check_length(length: usize, limit: usize) -> Result<(), FrameError> {

@@ -1,10 +1,11 @@
 //! Opening a connection.
 //!
 //! The socket layer authenticates the peer's host. Ports and hosts get reused, however, so each side then
-//! states its cluster, restore epoch and node id, and checks what the other side states.
+//! states its cluster, restore epoch and node id, and checks what the other side states. It also states its
+//! [`PeerVersions`], which the transport compares, because the cluster version can rise during the handshake.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,8 +15,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::frame::{FrameWriter, HEADER_BYTES, WIRE_VERSION, decode_frames, get_frame_length};
+use super::frame::{FrameWriter, HEADER_BYTES, WIRE_VERSION, get_frame_length, take_payload};
 use super::socket::{self, Accepted, Address, Listener, Stream};
+use super::versions::{PeerVersions, VersionConflict};
 use super::{Channel, LinkKey, NodeId};
 use crate::tls::MachineCredentials;
 
@@ -23,7 +25,7 @@ use crate::tls::MachineCredentials;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Beyond this number of unfinished handshakes, new connections wait in the listener's backlog.
 const MAX_PENDING_HANDSHAKES: usize = 512;
-const MAX_HELLO_BYTES: usize = 256;
+const MAX_HELLO_BYTES: usize = 1_024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What a process states about itself.
@@ -36,6 +38,7 @@ pub struct Identity {
     pub incarnation: u64,
 }
 
+/// A later release may only append fields, which this one ignores.
 #[derive(Deserialize, Serialize)]
 struct Hello {
     /// The first byte in every version. Version 2 had no such field, and its first byte has the high bit set.
@@ -43,11 +46,13 @@ struct Hello {
     sender: Identity,
     receiver: NodeId,
     channel: Channel,
+    versions: PeerVersions,
 }
 
 pub struct Established {
     pub stream: Stream,
     pub peer_incarnation: u64,
+    pub versions: PeerVersions,
     /// From the peer's certificate. `None` inside a host.
     pub machine_id: Option<u32>,
 }
@@ -60,6 +65,7 @@ pub enum HandshakeEvent {
 /// Performs handshakes in tasks of their own and reports them to the transport.
 pub struct Handshaker {
     pub identity: Identity,
+    pub versions: Mutex<PeerVersions>,
     pub credentials: Option<MachineCredentials>,
     pub events: mpsc::Sender<HandshakeEvent>,
 }
@@ -75,13 +81,21 @@ impl Handshaker {
             let mut stream = (socket::connect(&address, self.credentials.as_ref()).await)
                 .with_context(|| format!("cannot connect to {address:?}"))?;
             self.write_hello(&mut stream, key).await?;
-            let hello = read_hello(&mut stream).await?;
+            let hello = read_hello(&mut stream).await.map_err(|error| match is_disconnect(&error) {
+                true => error.context(VersionConflict::NoHello),
+                false => error,
+            })?;
             self.check_hello(&hello)?;
             let node_id = hello.sender.node_id;
             ensure!(node_id == key.peer, "{address:?} belongs to {node_id:?}, expected {:?}", key.peer);
             let machine_id =
                 if let Address::Remote { machine_id, .. } = address { Some(machine_id) } else { None };
-            Ok(Established { stream, peer_incarnation: hello.sender.incarnation, machine_id })
+            Ok(Established {
+                stream,
+                peer_incarnation: hello.sender.incarnation,
+                versions: hello.versions,
+                machine_id,
+            })
         });
         let _ = self.events.send(HandshakeEvent::Dialed(key, result.await)).await;
     }
@@ -111,8 +125,8 @@ impl Handshaker {
             // The answer precedes the check, so that both sides can log the reason for a refusal.
             self.write_hello(&mut stream, key).await?;
             self.check_hello(&hello)?;
-            let peer_incarnation = hello.sender.incarnation;
-            Ok(HandshakeEvent::Accepted(key, Established { stream, peer_incarnation, machine_id }))
+            let (peer_incarnation, versions) = (hello.sender.incarnation, hello.versions);
+            Ok(HandshakeEvent::Accepted(key, Established { stream, peer_incarnation, versions, machine_id }))
         });
         match result.await {
             Ok(event) => drop(self.events.send(event).await),
@@ -129,9 +143,14 @@ impl Handshaker {
             sender: self.identity,
             receiver: key.peer,
             channel: key.channel,
+            versions: self.lock_versions().clone(),
         })?;
         stream.write_all(writer.get_unwritten_bytes()).await?;
         Ok(stream.flush().await?)
+    }
+
+    pub fn lock_versions(&self) -> std::sync::MutexGuard<'_, PeerVersions> {
+        self.versions.lock().expect("no holder of the lock panics")
     }
 
     fn check_hello(&self, hello: &Hello) -> Result<()> {
@@ -165,9 +184,7 @@ async fn read_hello(stream: &mut Stream) -> Result<Hello> {
     let mut frame = header.to_vec();
     frame.resize(get_frame_length(&header, MAX_HELLO_BYTES)?, 0);
     stream.read_exact(&mut frame[HEADER_BYTES..]).await?;
-    let is_supported = frame.get(HEADER_BYTES) == Some(&WIRE_VERSION);
-    ensure!(is_supported, "the peer runs a release whose wire_version is not {WIRE_VERSION}");
-    let mut hello = None;
-    decode_frames(&frame, |message| hello = Some(message))?;
-    hello.context("the first frame is empty")
+    let payload = take_payload(&mut &frame[..])?.context("the first frame is incomplete")?;
+    ensure!(payload.first() == Some(&WIRE_VERSION), "the peer runs folkring 0.2.0 or earlier");
+    Ok(postcard::from_bytes(payload).map_err(super::frame::FrameError::from)?)
 }

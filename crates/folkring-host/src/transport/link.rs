@@ -19,6 +19,7 @@ use super::frame::{FrameWriter, MAX_RETAINED_BUFFER_BYTES, decode_frames};
 use super::handshake::Established;
 use super::shaping::{OutputSchedule, Route};
 use super::socket::Stream;
+use super::versions::PeerVersions;
 
 /// A link fails when a message is sent while more than this is queued for a peer that does not read.
 pub const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -37,6 +38,7 @@ struct Connection {
     stream: Stream,
     input: Vec<u8>,
     peer_incarnation: u64,
+    versions: PeerVersions,
     machine_id: Option<u32>,
     is_dialed: bool,
     established_at: Instant,
@@ -91,9 +93,9 @@ impl Link {
         !self.connections.is_empty()
     }
 
-    /// The machines whose certificates authenticated the connections.
-    pub fn list_machine_ids(&self) -> impl Iterator<Item = u32> {
-        self.connections.iter().filter_map(|connection| connection.machine_id)
+    /// For each connection: the machine whose certificate authenticated it, and what its hello stated.
+    pub fn list_peers(&self) -> impl Iterator<Item = (Option<u32>, &PeerVersions)> {
+        self.connections.iter().map(|connection| (connection.machine_id, &connection.versions))
     }
 
     pub fn has_unflushed_output(&self) -> bool {
@@ -116,12 +118,13 @@ impl Link {
         task: &Context,
         now: Instant,
     ) {
-        let Established { stream, peer_incarnation, machine_id } = established;
+        let Established { stream, peer_incarnation, versions, machine_id } = established;
         let input = Vec::new();
         self.connections.push(Connection {
             stream,
             input,
             peer_incarnation,
+            versions,
             machine_id,
             is_dialed,
             established_at: now,

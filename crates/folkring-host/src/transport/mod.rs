@@ -16,7 +16,9 @@ pub mod shaping;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod versions;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -37,6 +39,8 @@ use self::shaping::Route;
 pub use self::socket::{
     Address, Listener, bind_tcp, limit_peer_silence, limit_unsent_bytes, select_congestion_control,
 };
+use self::versions::PeerVersions;
+pub use self::versions::VersionConflict;
 use crate::tls::MachineCredentials;
 
 /// Node ids from this one upward belong to command-line tools, which connect once and do not listen.
@@ -78,6 +82,8 @@ pub struct Transport {
     failed_peers: FailedPeers,
     /// Names the removed machines, whose certificates are refused.
     map: Arc<ClusterMap>,
+    /// The peers whose last handshake failed because of their release or this one.
+    version_conflicts: BTreeMap<NodeId, VersionConflict>,
     handshaker: Arc<Handshaker>,
     handshake_events: mpsc::Receiver<HandshakeEvent>,
     /// Listeners and dials, which end when the transport is dropped.
@@ -121,7 +127,12 @@ impl Transport {
         listeners: Vec<Listener>,
     ) -> Self {
         let (events, handshake_events) = mpsc::channel(MAX_QUEUED_HANDSHAKES);
-        let handshaker = Arc::new(Handshaker { identity, credentials, events });
+        let handshaker = Arc::new(Handshaker {
+            identity,
+            versions: PeerVersions::from_process().into(),
+            credentials,
+            events,
+        });
         let tasks = listeners.into_iter().map(|listener| handshaker.clone().accept_connections(listener));
         let now = Instant::now();
         Self {
@@ -130,6 +141,7 @@ impl Transport {
             links: FxHashMap::default(),
             failed_peers: FailedPeers::default(),
             map: Arc::default(),
+            version_conflicts: BTreeMap::new(),
             handshaker,
             handshake_events,
             impairments: Impairments::default(),
@@ -220,16 +232,24 @@ impl Transport {
         if self.failed_peers.0.is_empty() { deadline } else { Some(self.now) }
     }
 
-    /// Closes the connections of the machines that `map` has removed, and refuses their new ones.
+    /// Closes the connections of the machines that `map` has removed and of the builds that lack its cluster version, and
+    /// refuses their new ones. Call it before `poll_flush`, so that no such build receives a message of that version.
     pub fn update_map(&mut self, map: &Arc<ClusterMap>) {
         if map.version <= self.map.version {
             return;
         }
         self.map = map.clone();
+        let mut own = self.handshaker.lock_versions();
+        own.cluster_version = Some(map.cluster_version());
         for (&key, link) in &mut self.links {
-            let result = check_machine_ids(map, link.list_machine_ids());
+            let result =
+                link.list_peers().try_for_each(|(machine_id, peer)| check_peer(map, &own, machine_id, peer));
             result.unwrap_or_else(|error| self.failed_peers.fail_link(key, link, error, self.now));
         }
+    }
+
+    pub fn version_conflicts(&self) -> &BTreeMap<NodeId, VersionConflict> {
+        &self.version_conflicts
     }
 
     pub fn credentials(&self) -> Option<&MachineCredentials> {
@@ -258,7 +278,18 @@ impl Transport {
         };
         let link = self.links.entry(key).or_insert_with(|| Link::new(self.now));
         link.is_dialing &= !is_dialed;
-        match result.and_then(|peer| check_machine_ids(&self.map, peer.machine_id).map(|()| peer)) {
+        let result = result.and_then(|peer| {
+            check_peer(&self.map, &self.handshaker.lock_versions(), peer.machine_id, &peer.versions)
+                .map(|()| peer)
+        });
+        // Each command has a new id, so its conflict is not kept.
+        match result.as_ref().err().and_then(|error| error.downcast_ref::<VersionConflict>()) {
+            Some(conflict) if key.peer < FIRST_OPERATOR_ID => {
+                self.version_conflicts.insert(key.peer, conflict.clone())
+            }
+            _ => self.version_conflicts.remove(&key.peer),
+        };
+        match result {
             Ok(established) => {
                 self.traffic.connection_count += 1;
                 if link.is_superseded_by(&established, is_dialed, self.now) {
@@ -280,12 +311,17 @@ impl Transport {
     }
 }
 
-fn check_machine_ids(map: &ClusterMap, machine_ids: impl IntoIterator<Item = u32>) -> anyhow::Result<()> {
-    for machine_id in machine_ids.into_iter().map(MachineId) {
+fn check_peer(
+    map: &ClusterMap,
+    own: &PeerVersions,
+    machine_id: Option<u32>,
+    peer: &PeerVersions,
+) -> anyhow::Result<()> {
+    if let Some(machine_id) = machine_id.map(MachineId) {
         ensure!(
             !map.is_machine_removed(machine_id),
             "the peer has the certificate of removed machine_id {machine_id}"
         );
     }
-    Ok(())
+    Ok(own.check_peer(peer)?)
 }

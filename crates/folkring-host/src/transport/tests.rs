@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 
 use bytes::Bytes;
+use folkring_wire::version::{ClusterVersion, VersionRange};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
@@ -183,6 +184,48 @@ async fn refuses_another_cluster_epoch_or_node() {
     {
         assert_link_is_refused([Peer::start(create_identity(0), None), Peer::start(identity, None)]).await;
     }
+}
+
+fn create_map(cluster_version: u8) -> Arc<ClusterMap> {
+    let mut map = ClusterMap { version: cluster_version.into(), ..ClusterMap::default() };
+    map.extension.cluster_version = ClusterVersion(cluster_version);
+    Arc::new(map)
+}
+
+#[tokio::test]
+async fn older_build_is_connected_until_the_newer_one_knows_a_higher_cluster_version() {
+    for dialer_index in 0..2 {
+        let mut pair = start_local_pair();
+        for (peer, newest) in pair.iter_mut().zip([1, 2]) {
+            peer.transport.handshaker.lock_versions().supported =
+                VersionRange { oldest: ClusterVersion(1), newest: ClusterVersion(newest) };
+            peer.transport.update_map(&create_map(1));
+        }
+        pair[dialer_index].send_message("version 1");
+        run_until(&mut pair, |pair| pair[1 - dialer_index].received == ["version 1"]).await;
+
+        pair[1].send_message("version 2, queued before the transport has the map");
+        pair[1].transport.update_map(&create_map(2));
+        run_until(&mut pair, |pair| pair.iter().all(|peer| peer.link_down_count > 0)).await;
+        pair[dialer_index].send_message("after the finalization");
+        run_until(&mut pair, |pair| pair.iter().all(|peer| !peer.transport.version_conflicts().is_empty()))
+            .await;
+        assert_eq!(pair[0].received.len() + pair[1].received.len(), 1);
+        let [old, new] =
+            pair.each_ref().map(|peer| peer.transport.version_conflicts().values().next().unwrap());
+        assert!(matches!(old, VersionConflict::OwnBuild { error, .. } if error.is_binary_too_old()), "{old}");
+        assert!(matches!(new, VersionConflict::PeerBuild { .. }), "{new}");
+    }
+}
+
+#[tokio::test]
+async fn message_that_does_not_decode_fails_only_the_link() {
+    let mut pair = start_local_pair();
+    // As `Bytes`, this states a length and lacks the contents.
+    pair[0].transport.send_message(NodeId(1), Channel::Clearing, &100_u8);
+    run_until(&mut pair, |pair| pair.iter().all(|peer| peer.link_down_count == 1)).await;
+    pair[0].send_message("next");
+    run_until(&mut pair, |pair| pair[1].received == ["next"]).await;
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ use folkring_book::{Revision, UnixMillis};
 use folkring_consensus::Consensus;
 use folkring_consensus::voter_changes::plan_voter_change;
 use folkring_controller::health::HealthTable;
+use folkring_controller::upgrade::{Finalizer, check_finalization};
 use folkring_controller::{Controller, Observations};
 use folkring_role::{Context, DiskLane, Pacer};
 use folkring_wire::admin::AdminCommand;
@@ -44,6 +45,7 @@ pub(super) struct Maintenance {
     change_index: u64,
     replies: Vec<PendingReply>,
     controller: Controller,
+    finalizer: Finalizer,
     is_planning: bool,
     is_seal_requested: bool,
     /// The last run's map, with the log index that the run observed. It waits until its replicas have every acknowledged
@@ -97,6 +99,11 @@ impl Leader {
             None
         } else if !self.maintenance.commands.is_empty() {
             Some(self.execute_commands(context, &consensus.applied().map))
+        } else if is_check_due
+            && let Some(map) =
+                self.maintenance.finalizer.plan_map(context, &self.health, &consensus.applied().map)
+        {
+            Some(build_map_header(map))
         } else if is_check_due {
             self.start_controller_run(context, consensus);
             plan_membership(context, consensus, &self.health, self.clock.get_expiry_times().clock_time)
@@ -175,12 +182,16 @@ impl Leader {
         let commands = self.maintenance.commands.drain(..);
         let results: Vec<_> = commands
             .map(|(from, tag, command)| {
-                (
-                    from,
-                    tag,
-                    command.changes_admission(),
-                    folkring_controller::execute_command(&mut next, command, now),
-                )
+                let changes_admission = command.changes_admission();
+                let result = match command {
+                    AdminCommand::FinalizeUpgrade { version } => {
+                        check_finalization(context, &self.health, &next, version)
+                    }
+                    _ => Ok(()),
+                };
+                let result =
+                    result.and_then(|()| folkring_controller::execute_command(&mut next, command, now));
+                (from, tag, changes_admission, result)
             })
             .collect();
         let version = map.version + u64::from(next != *map);

@@ -66,6 +66,9 @@ impl Cluster {
         if self.config.counts_traffic && sender != recipient {
             self.network.record_traffic(self.now, sender, recipient, &envelope);
         }
+        if self.have_version_conflict(envelope.from, envelope.to) {
+            return;
+        }
         let (network, random) = (&mut self.network, &mut self.random);
         let is_lost = network.blocked_links.contains(&(sender, recipient))
             || network.blocked_connections.contains(&(envelope.from, envelope.to))

@@ -1,5 +1,6 @@
 //! The simulated machines: their disks, their processes and the queue of their events.
 
+mod builds;
 mod delivery;
 mod durability;
 mod event_loop;
@@ -23,6 +24,7 @@ use folkring_storage::{MemoryFileSystem, MemoryObjectStore};
 use folkring_topology::plan_cluster;
 use folkring_wire::map::MachineAddress;
 use folkring_wire::task::PreparedWrite;
+use folkring_wire::version::{Finalization, VersionRange};
 use folkring_wire::{ClusterMap, MachineId, Message, NodeId, Role};
 use rand::SeedableRng;
 
@@ -127,6 +129,9 @@ pub struct Cluster {
     /// Oldest first.
     map_history: Vec<Arc<ClusterMap>>,
     machine_maps: BTreeMap<MachineId, Arc<ClusterMap>>,
+    builds: BTreeMap<MachineId, VersionRange>,
+    /// On the machines' disks, with their maps.
+    promises: BTreeMap<MachineId, Finalization>,
     queue: EventQueue<ScheduledEvent>,
     /// The counters of processes that have ended.
     ended_counters: BTreeMap<&'static str, u64>,
@@ -144,8 +149,9 @@ pub fn create_machine_address(index: usize) -> MachineAddress {
 impl Cluster {
     pub fn new(config: SimulationConfig) -> Self {
         let addresses = (0..config.machine_count).map(create_machine_address).collect();
-        let map =
-            Arc::new(plan_cluster(addresses, &config.topology).expect("the topology options are valid"));
+        let mut map = plan_cluster(addresses, &config.topology).expect("the topology options are valid");
+        map.extension.cluster_version = config.initial_build.newest;
+        let map = Arc::new(map);
         let mut cluster = Self {
             random: Random::seed_from_u64(config.seed),
             config,
@@ -164,6 +170,8 @@ impl Cluster {
             probe_replies: Vec::new(),
             map_history: vec![map],
             machine_maps: BTreeMap::new(),
+            builds: BTreeMap::new(),
+            promises: BTreeMap::new(),
             queue: EventQueue::default(),
             ended_counters: BTreeMap::new(),
         };

@@ -165,12 +165,15 @@ impl Cluster {
             self.schedule_event(delay, node_id, Event::Start);
         }
         self.machine_maps.insert(machine_id, map);
+        self.update_promise(machine_id);
     }
 
     pub(super) fn start_process(&mut self, node_id: NodeId) {
         let host = &self.hosts[&node_id];
         let map = self.machine_maps[&host.machine_id].clone();
-        if host.is_held_down || !map.nodes.contains_key(&node_id) {
+        let machine_id = host.machine_id;
+        let is_supported = self.get_build(machine_id).contains(self.get_required_version(machine_id));
+        if host.is_held_down || !is_supported || !map.nodes.contains_key(&node_id) {
             return;
         }
         trace!(self, "process: start {node_id} ({:?}, machine {})", host.role, host.machine_id);
@@ -205,6 +208,7 @@ impl Cluster {
             processor: Default::default(),
             front_end: Default::default(),
         });
+        self.update_promise(machine_id);
         self.verify_discarded_files(node_id);
         self.verify_recovered_replica(node_id);
         self.verify_recovered_machine_log(node_id);

@@ -37,4 +37,5 @@ mod stable_prefix;
 mod stable_revision;
 mod stripes;
 mod surviving_disks;
+mod upgrades;
 mod validation;

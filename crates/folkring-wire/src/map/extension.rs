@@ -10,6 +10,7 @@ use folkring_book::Revision;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::revocation::RevocationVersions;
+use crate::version::{ClusterVersion, Finalization};
 
 /// A map of storage format 2 has the default value of every field but `is_growth_pending`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +47,10 @@ pub struct MapExtension {
     pub controls: super::Controls,
     #[serde(skip)]
     pub control_command_ids: super::controls::CommandIds,
+    #[serde(skip)]
+    pub cluster_version: ClusterVersion,
+    #[serde(skip)]
+    pub finalization: Option<Finalization>,
 }
 
 /// Defines the struct that stores the listed fields of [`MapExtension`], in their order.
@@ -78,6 +83,8 @@ define_stored_fields!(Format5Fields {
     is_log_sealed: bool,
     controls: super::Controls,
     control_command_ids: super::controls::CommandIds,
+    cluster_version: ClusterVersion,
+    finalization: Option<Finalization>,
 });
 
 /// To change a released layout, freeze its variant's type and append another variant.

@@ -22,6 +22,9 @@ pub struct Arguments {
     /// replacement disk
     #[arg(long)]
     initialize: bool,
+    /// Only check that this binary can run the machine, with its bundle and its data directory, and exit
+    #[arg(long, conflicts_with = "initialize")]
+    check: bool,
     /// A local cluster's supervisor leaves the session of the command that starts it
     #[arg(long, hide = true)]
     new_session: bool,
@@ -80,6 +83,12 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     }
     let machine = arguments.machine.resolve_machine(globals)?;
     let machine_id = machine.machine_id;
+    if arguments.check {
+        machine.check_files()?;
+        return globals.print_result(&json!({ "machine_id": machine_id }), || {
+            format!("This binary can run machine {machine_id}.")
+        });
+    }
     if !arguments.initialize {
         run_supervisor(&machine)?;
         return globals
