@@ -65,7 +65,7 @@ pub fn encode_write(request_id: &RequestId, operation: &Operation) -> Write {
             member_id: member_id.0,
             offer_id: offer_id.0,
             quantity: edit.state.quantity,
-            wants: match edit.wants.as_deref() {
+            wants: match edit.wants.as_ref().map(|wants| &wants[..]) {
                 // An empty list would mean "unchanged", so an invalid edit is sent with an invalid alternative.
                 Some([]) => vec![v1::Want::default()],
                 wants => encode_wants(wants.unwrap_or_default()),

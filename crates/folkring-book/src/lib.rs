@@ -15,10 +15,11 @@ mod state;
 pub mod store;
 mod structure;
 pub mod varint;
+pub mod wants;
 
 pub use compact_str::CompactString;
 pub use ids::{Good, MemberId, OfferId, Revision, SLOT_COUNT, Slot, UnixMillis};
-pub use offer::{Offer, OfferChange, OfferIdentity, OfferStatus, OfferTerms, Want, Wants};
+pub use offer::{Offer, OfferChange, OfferIdentity, OfferStatus, OfferTerms, Want};
 pub use offer_key::KeyHash;
 pub use put::{Put, PutResult, Reopen};
 pub use rejection::{Rejection, RejectionCause, RejectionReason};
@@ -28,3 +29,4 @@ pub use result::{Commit, Effect, Fill, MemberFill, Neighbours, Receipt, Refusal,
 pub use ring::{LegTerms, check_ring};
 pub use state::{OfferState, StateEdit, StateOperation, StatePut, append_constraints};
 pub use structure::check_offer_key;
+pub use wants::Wants;

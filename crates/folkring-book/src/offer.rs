@@ -2,9 +2,8 @@
 
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use crate::{Good, MemberId, OfferId, OfferState, Revision, UnixMillis};
+use crate::{Good, MemberId, OfferId, OfferState, Revision, UnixMillis, Wants};
 
 /// One alternative: at least `limit_receive` of `good` for each `limit_give` given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,8 +12,6 @@ pub struct Want {
     pub limit_give: u64,
     pub limit_receive: u64,
 }
-
-pub type Wants = SmallVec<[Want; 1]>;
 
 impl Want {
     /// The price rule. The limit is inclusive, and nothing is divided or rounded.
@@ -53,6 +50,7 @@ pub struct OfferTerms {
     pub member_id: MemberId,
     pub give_good: Good,
     pub quantity: u64,
+    #[serde(with = "crate::wants::plain_form")]
     pub wants: Wants,
     pub lot_size: u64,
     pub minimum_fill: u64,

@@ -48,6 +48,7 @@ pub enum Operation {
 pub struct Edit {
     pub state: StateEdit,
     /// Replaces all alternatives.
+    #[serde(with = "crate::wants::optional_plain_form")]
     pub wants: Option<Wants>,
     pub client_reference: Option<crate::CompactString>,
 }

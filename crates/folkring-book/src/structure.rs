@@ -49,7 +49,7 @@ fn check_edit(edit: &Edit) -> Result<(), Rejection> {
     }
     check_fill_constraints(edit.state.lot_size.unwrap_or(0), edit.state.minimum_fill.unwrap_or(0))?;
     edit.client_reference.as_deref().map_or(Ok(()), check_client_reference)?;
-    edit.wants.as_deref().map_or(Ok(()), check_wants)
+    edit.wants.as_ref().map_or(Ok(()), |wants| check_wants(wants))
 }
 
 fn check_client_reference(client_reference: &str) -> Result<(), Rejection> {

@@ -7,8 +7,8 @@
 //! revision, and the argument. Times and revisions are differences from the previous ones.
 //! An answer copies the bytes of the cache's row, because decoding and encoding its varints took half of a lookup.
 
-use folkring_book::store::{skip_varints, take_want};
 use folkring_book::varint::{append_varints, take_varint, take_varint_if};
+use folkring_book::wants::{EncodedWants, skip_wants, take_want};
 use folkring_book::{Good, LegTerms, MemberId, OfferId, RequestKey, Revision, Slot, UnixMillis};
 use folkring_wire::codec::{take_array, take_value};
 use folkring_wire::reply_size::DEFAULT_WANT_LIMIT;
@@ -140,11 +140,6 @@ fn append_prefix(answers: &mut Vec<u8>, bytes: &[u8], rest: &[u8]) {
     }
 }
 
-#[inline(always)]
-fn skip_wants(bytes: &mut &[u8], want_count: usize) {
-    skip_varints(bytes, 3 * want_count);
-}
-
 /// `offer` starts with the encoded state, identity and wants.
 #[inline(always)]
 fn append_offer(
@@ -160,16 +155,21 @@ fn append_offer(
     let labels = *rest;
     let label_length = take_varint(rest) as usize;
     *rest = &rest[label_length..];
-    let want_count = take_varint(rest);
+    let mut wants = EncodedWants::new(rest);
+    let want_count = wants.len() as u64;
     match *check {
         Check::Leg { want_index, .. } if u64::from(want_index) < want_count => {
             answers.push(FOUND);
             append_prefix(answers, offer, labels);
-            skip_wants(rest, want_index as usize);
-            let want = *rest;
-            skip_varints_if(rest, true);
-            skip_varints_if(rest, false);
-            append_prefix(answers, want, rest);
+            if let (EncodedWants::Plain { bytes, .. }, 0) = (wants, want_index) {
+                *rest = bytes;
+                skip_varints_if(rest, true);
+                skip_varints_if(rest, false);
+                append_prefix(answers, bytes, rest);
+            } else {
+                let want = wants.nth(want_index as usize).expect("want_index is below want_count");
+                append_varints(answers, [want.good.0.into(), want.limit_give, want.limit_receive]);
+            }
         }
         Check::Leg { .. } => {
             answers.push(LEG_WITHOUT_WANT);
@@ -178,7 +178,7 @@ fn append_offer(
         _ if want_count > want_limit as u64 => append_varints(answers, [TOO_MANY_WANTS.into(), want_count]),
         _ => {
             answers.push(FOUND);
-            skip_wants(rest, want_count as usize);
+            skip_wants(rest);
             append_prefix(answers, offer, rest);
             append_varints(answers, [closed_at]);
         }
@@ -257,7 +257,7 @@ impl Cache {
 mod tests {
     use crate::ALL_SLOTS;
     use crate::offers::Hint;
-    use folkring_book::{OfferIdentity, OfferState, OfferStatus, Want};
+    use folkring_book::{OfferIdentity, OfferState, OfferStatus, Want, Wants};
     use folkring_test_support::build_context;
     use folkring_wire::Role;
     use folkring_wire::codec::encode_value;
@@ -296,12 +296,11 @@ mod tests {
         if random.random_bool(0.9) {
             let wants =
                 (0..random.random_range(1..100)).map(|index| Want { good: Good(index * index), ..want });
-            cache.offers.insert_offer(
-                offer_id,
-                Hint::NONE,
-                &state,
-                &[&encode_value(&(identity, Vec::from_iter(wants)))],
-            );
+            let terms = match random.random_bool(0.5) {
+                true => encode_value(&(identity, Vec::from_iter(wants))),
+                false => encode_value(&(identity, Wants::from_iter(wants))),
+            };
+            cache.offers.insert_offer(offer_id, Hint::NONE, &state, &[&terms]);
         }
         let time_s = random.random_bool(0.9).then(|| draw_value(random, 48));
         let low = time_s.map_or(0, |_| draw_value(random, 32));

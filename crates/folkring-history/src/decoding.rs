@@ -1,6 +1,7 @@
 //! Reads the entries of [`crate::encoding`].
 
-use folkring_book::store::{StoredOffer, take_want};
+use folkring_book::store::StoredOffer;
+use folkring_book::wants::{EncodedWants, take_want};
 use folkring_book::{
     CompactString, Effect, Fill, Good, MemberFill, MemberId, Neighbours, OfferId, OfferIdentity, OfferState,
     OfferStatus, Operation, Receipt, RequestId, Revision, Slot, UnixMillis, Want,
@@ -57,7 +58,10 @@ fn take_offer(entry: &mut HistoryEntry<'_>, offer_id: Option<OfferId>) -> Stored
     let identity = OfferIdentity::from_labels(MemberId(member_id), Good(give_good as u32), labels)
         .expect("the labels were encoded from strings");
     let first_want = Want { good: Good(good as u32), limit_give, limit_receive };
-    let wants = [first_want].into_iter().chain((1..want_count).map(|_| take_want(&mut entry.text))).collect();
+    let wants = match want_count {
+        PACKED_WANT_COUNT => EncodedWants::new(entry.text).collect(),
+        _ => [first_want].into_iter().chain((1..want_count).map(|_| take_want(&mut entry.text))).collect(),
+    };
     StoredOffer { offer_id, state, identity, wants }
 }
 

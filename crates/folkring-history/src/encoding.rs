@@ -18,8 +18,9 @@
 //! and replicas change their release at different revisions, so the hash omits those two fields.
 
 use folkring_book::store::OfferRecord;
+use folkring_book::wants::{EncodedWants, take_want};
 use folkring_book::{
-    Fill, KeyHash, Neighbours, OfferId, OfferState, OfferStatus, Operation, Revision, UnixMillis, Want,
+    Fill, Good, KeyHash, Neighbours, OfferId, OfferState, OfferStatus, Operation, Revision, UnixMillis, Want,
 };
 use folkring_storage::{HistoryEntry, HistoryKey, HistoryStore, Indexing};
 use folkring_wire::batch::{Detail, EncodedLoop, Spend, Transaction};
@@ -50,6 +51,9 @@ pub(crate) const HAS_BODY_HASH: u8 = 16;
 pub(crate) const HAS_UUID: u8 = 32;
 /// The first byte of an encoded `RequestId` that is a UUID.
 pub(crate) const UUID_VARIANT_INDEX: u8 = 0;
+
+/// As `want_count`, it states that the text has all wants, in their packed form, and that `first_want` is unused.
+pub(crate) const PACKED_WANT_COUNT: u64 = 0;
 
 /// A run's range of id times shows that it lacks a newer id. An id whose time is further than this from the log time
 /// would widen that range for all, so it goes to the id index, like an id without a time.
@@ -155,8 +159,13 @@ impl<'a> EntryWriter<'a> {
     /// `identity` is an encoded `OfferIdentity`. The encoded `Wants` follow it, unless they are in `wants`.
     fn push_offer(&mut self, ages: [u64; 2], state: &OfferState, mut identity: &[u8], wants: Option<&[u8]>) {
         let (member_id, give_good, labels): (u64, u64, &[u8]) = take_value(&mut identity);
-        let (wants, label_length) = (&mut wants.unwrap_or(identity), labels.len() as u64);
-        let (want_count, want): (u64, Want) = take_value(wants);
+        let (wants, label_length) = (wants.unwrap_or(identity), labels.len() as u64);
+        let (want_count, want, wants) = match EncodedWants::new(wants) {
+            EncodedWants::Plain { count, mut bytes } => (count as u64, take_want(&mut bytes), bytes),
+            EncodedWants::Packed(_) => {
+                (PACKED_WANT_COUNT, Want { good: Good(0), limit_give: 0, limit_receive: 0 }, wants)
+            }
+        };
         let filled_quantity = if state.status == OfferStatus::Filled { 0 } else { state.filled_quantity };
         self.fields.extend([
             ages[0],
@@ -353,7 +362,7 @@ impl<'a> EntryWriter<'a> {
 mod tests {
     use std::sync::Arc;
 
-    use folkring_book::{Good, MemberId};
+    use folkring_book::MemberId;
     use folkring_storage::{FileSystem, MemoryFileSystem};
 
     use super::*;

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use folkring_book::store::{OfferRecord, StoredOffer};
+use folkring_book::store::OfferRecord;
 use folkring_book::{Fill, UnixMillis};
 use folkring_storage::{
     FileSystem, HistoryManifest, HistoryOptions, HistoryStore, Result, Version1Entry, read_atomic_file,
@@ -27,7 +27,7 @@ pub fn convert_entry(store: &mut HistoryStore, hashes: &mut SlotHashes, entry: V
     let mut writer = EntryWriter::new(store, hashes, take_value::<UnixMillis>(&mut value));
     let mut rest = value;
     writer.revision = take_value(&mut rest);
-    let decode_record = |bytes| OfferRecord::new(decode_value::<StoredOffer>(bytes));
+    let decode_record = |mut bytes| OfferRecord::take_stored_offer(&mut bytes, &mut Vec::new());
     match parse_key(key).1 {
         Table::Results => {
             let transaction = take_transaction(&mut value);

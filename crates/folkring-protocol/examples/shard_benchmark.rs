@@ -1,7 +1,7 @@
 //! Measures one shard replica that owns every slot: memory per offer, and CPU time per transaction, check
 //! and scanned offer. Disk jobs run on the calling thread, against real files. Linux only.
 //!
-//! `cargo run --release -p folkring-protocol --example shard_benchmark -- [OFFER_COUNT] [REFERENCE_BYTES]`
+//! `cargo run --release -p folkring-protocol --example shard_benchmark -- [OFFER_COUNT] [REFERENCE_BYTES] [WANT_COUNT]`
 
 #[path = "../tests/shard/generator.rs"]
 mod generator;
@@ -196,6 +196,7 @@ fn main() {
     let mut generator = Generator::new(1);
     (generator.model, generator.member_count, generator.permanent_id_share) = (None, 3_000_000, 0.0);
     generator.reference_length = parse_argument(2, 0);
+    generator.want_counts = vec![parse_argument(3, 1) as u32];
     let first_batch = generator.generate_batch(0, Some(Control::Map(map.clone())));
     let posts = generate_batches(&mut generator, offer_count, 1.0);
     let mixed = generate_batches(&mut generator, MIXED_COUNT, 0.4);

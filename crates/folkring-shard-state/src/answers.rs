@@ -9,7 +9,7 @@ use folkring_history::decoding::decode_closed_offer;
 use folkring_history::keys::{build_closed_offer_key, build_id_index_key, build_result_key};
 use folkring_history::reader::{IdCandidates, resolve_result};
 use folkring_storage::HistoryView;
-use folkring_wire::codec::{append_value, decode_value, decode_values};
+use folkring_wire::codec::{append_value, decode_values};
 use folkring_wire::reply_size::DEFAULT_WANT_LIMIT;
 use folkring_wire::validation::{
     Answer, CachePage, Check, IdTimes, KeyRecord, PageCursor, ValidationPart, append_offer_answer,
@@ -21,8 +21,6 @@ use crate::loader::LoadedValue;
 use crate::state::ShardState;
 
 const PREFETCH_GROUP_SIZE: usize = 32;
-/// The wants of a larger answer are compared with the limit of its check.
-const MAX_UNCOUNTED_ANSWER_BYTES: usize = 512;
 /// A cache page has this many bytes for each offer of `shard_step_count`.
 const PAGE_BYTES_PER_OFFER: usize = 32;
 
@@ -43,14 +41,12 @@ fn build_offer_answer(check: Check, record: &OfferRecord, closed_at: UnixMillis)
     Answer::Offer { state, identity, wants, closed_at }
 }
 
-/// Replaces the last answer, which starts at `answer_offset`, if it exceeds the want limit of its check.
-fn apply_want_limit(answers: &mut Vec<u8>, answer_offset: usize, part: &ValidationPart, check_index: usize) {
+/// Returns the answer that replaces one with `want_count` wants, if those exceed the limit of its check.
+#[inline]
+fn check_want_limit(want_count: usize, part: &ValidationPart, check_index: usize) -> Option<Answer> {
     let limit_index = part.want_limits.binary_search_by_key(&check_index, |&(index, _)| index);
-    let want_count = decode_value::<Answer>(&answers[answer_offset..]).count_wants();
-    if want_count > limit_index.map_or(DEFAULT_WANT_LIMIT, |index| part.want_limits[index].1) {
-        answers.truncate(answer_offset);
-        append_value(answers, &Answer::TooManyWants { want_count: want_count as u16 });
-    }
+    (want_count > limit_index.map_or(DEFAULT_WANT_LIMIT, |index| part.want_limits[index].1))
+        .then(|| Answer::TooManyWants { want_count: want_count as u16 })
 }
 
 impl ShardState {
@@ -76,17 +72,17 @@ impl ShardState {
                 _ => None,
             }));
             for &check in &group {
-                let answer_offset = answers.len();
-                match self.find_record(check) {
-                    Some(record) => append_offer_answer(&mut answers, check, record),
-                    None => {
-                        let answer =
-                            self.answer_check(check, step_count, answer_offset, probes, &mut offer_counts);
-                        append_value(&mut answers, &answer)
+                if let Some(record) = self.find_record(check) {
+                    let want_count = if let Check::Leg { .. } = check { 1 } else { record.count_wants() };
+                    match check_want_limit(want_count, part, check_index) {
+                        Some(answer) => append_value(&mut answers, &answer),
+                        None => append_offer_answer(&mut answers, check, record),
                     }
-                }
-                if answers.len() - answer_offset > MAX_UNCOUNTED_ANSWER_BYTES {
-                    apply_want_limit(&mut answers, answer_offset, part, check_index);
+                } else {
+                    let answer =
+                        self.answer_check(check, step_count, answers.len(), probes, &mut offer_counts);
+                    let answer = check_want_limit(answer.count_wants(), part, check_index).unwrap_or(answer);
+                    append_value(&mut answers, &answer)
                 }
                 check_index += 1;
             }

@@ -25,7 +25,7 @@ use folkring_history::reader::{HistoryReader, overlaps_revisions};
 use folkring_history::upgrade::convert_entry;
 use folkring_role::DiskLane;
 use folkring_storage::{HistoryEntry, HistoryKey, OwnedEntry, Version1Entry};
-use folkring_wire::codec::{append_value, decode_value, decode_values};
+use folkring_wire::codec::{append_value, decode_value, take_value};
 use folkring_wire::map::SlotSet;
 use folkring_wire::query::{Scan, ScanCursor, ScanItems, ShardReply, get_slot_start};
 use serde::{Deserialize, Serialize};
@@ -78,12 +78,26 @@ pub enum SlotRecord<'a, Entry = OwnedEntry> {
 /// an invalid one. Gateways of storage formats 3 and 4 wrapped records like that for the `backup` of release 0.1.0.
 pub const WRAPPER_PREFIX: [u8; 10] = [0xff; 10];
 
-pub fn decode_chunk(chunk: &[u8]) -> impl Iterator<Item = SlotRecord<'_>> {
-    decode_values(chunk).map(|record| match record {
-        SlotRecord::Format2History { value, .. } => {
-            value.strip_prefix(&WRAPPER_PREFIX).map_or(record, decode_value)
+pub enum ChunkItem<'a> {
+    /// With its wants as they are encoded, which its hash covers.
+    OpenOffer(OfferRecord),
+    /// Never a [`SlotRecord::OpenOffer`].
+    Other(SlotRecord<'a>),
+}
+
+pub fn decode_chunk(mut chunk: &[u8]) -> impl Iterator<Item = ChunkItem<'_>> {
+    let mut buffer = Vec::new();
+    std::iter::from_fn(move || {
+        if *chunk.first()? == OPEN_OFFER_VARIANT_INDEX {
+            chunk = &chunk[1..];
+            return Some(ChunkItem::OpenOffer(OfferRecord::take_stored_offer(&mut chunk, &mut buffer)));
         }
-        _ => record,
+        Some(ChunkItem::Other(match take_value(&mut chunk) {
+            record @ SlotRecord::Format2History { value, .. } => {
+                value.strip_prefix(&WRAPPER_PREFIX).map_or(record, decode_value)
+            }
+            record => record,
+        }))
     })
 }
 
@@ -293,15 +307,17 @@ impl ShardState {
     }
 
     /// A slot's chunks must arrive in order, once each, into an empty slot. The caller then sets its hashes in the ledger.
-    pub fn import_chunk(&mut self, slot: Slot, mut chunk: &[u8]) -> Result<(), InvariantError> {
-        let mut buffer = Vec::new();
-        while let Some(rest) = chunk.strip_prefix(&[OPEN_OFFER_VARIANT_INDEX]) {
-            chunk = rest;
-            self.offers.insert_offer(OfferRecord::take_stored_offer(&mut chunk, &mut buffer))?;
-        }
-        for record in decode_chunk(chunk) {
+    pub fn import_chunk(&mut self, slot: Slot, chunk: &[u8]) -> Result<(), InvariantError> {
+        for item in decode_chunk(chunk) {
+            let record = match item {
+                ChunkItem::OpenOffer(record) => {
+                    self.offers.insert_offer(record)?;
+                    continue;
+                }
+                ChunkItem::Other(record) => record,
+            };
             match record {
-                SlotRecord::OpenOffer(offer) => self.offers.insert_offer(offer)?,
+                SlotRecord::OpenOffer(_) => unreachable!("an open offer is an item of its own"),
                 SlotRecord::Format2Horizons { log_time, horizons } => {
                     let deleted_ids = DeletedIdTimes::from_format_2_horizon(horizons.id_time);
                     self.import_horizons(log_time, horizons, deleted_ids);

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
-use folkring_book::store::{InvariantError, OfferRecord, OfferStore};
+use folkring_book::store::{InvariantError, OfferStore};
 use folkring_book::{Revision, Slot, UnixMillis};
 use folkring_history::catalog::Archive;
 use folkring_history::keys::Table;
 use folkring_shard_state::checkpoint::{CheckpointFile, CheckpointScan, CheckpointSummary};
-use folkring_shard_state::export::{SlotRecord, decode_chunk, is_permanent_result};
+use folkring_shard_state::export::{ChunkItem, SlotRecord, decode_chunk, is_permanent_result};
 use folkring_shard_state::history_pass::recompute_hashes;
 use folkring_shard_state::state::ShardState;
 use folkring_storage::{FileSystem, LogPosition, ObjectStore, RunFile, StorageError};
@@ -55,15 +55,13 @@ pub struct StateDigest {
 impl StateDigest {
     /// Adds one chunk of a `ScanTable::Backup` scan.
     pub fn add_chunk(&mut self, chunk: &[u8]) {
-        for record in decode_chunk(chunk) {
-            self.merge(match record {
-                SlotRecord::OpenOffer(offer) => {
-                    Self { offer_count: 1, state_hash: OfferRecord::new(offer).compute_hash() }
-                }
-                SlotRecord::Format2History { table: Table::Results, id_time: None, .. } => {
-                    Self { offer_count: 0, state_hash: 1 }
-                }
-                SlotRecord::History(entry) if is_permanent_result(&entry.as_entry()) => {
+        for item in decode_chunk(chunk) {
+            self.merge(match item {
+                ChunkItem::OpenOffer(record) => Self { offer_count: 1, state_hash: record.compute_hash() },
+                ChunkItem::Other(SlotRecord::Format2History {
+                    table: Table::Results, id_time: None, ..
+                }) => Self { offer_count: 0, state_hash: 1 },
+                ChunkItem::Other(SlotRecord::History(entry)) if is_permanent_result(&entry.as_entry()) => {
                     Self { offer_count: 0, state_hash: 1 }
                 }
                 _ => continue,
@@ -80,11 +78,11 @@ impl StateDigest {
 /// The log time at which a replica exported `chunk`, and the revisions after which the log time may have decreased. Only
 /// the last chunks of a slot state them.
 pub fn find_export_times(chunk: &[u8]) -> Option<(UnixMillis, BTreeSet<u64>)> {
-    decode_chunk(chunk).find_map(|record| match record {
-        SlotRecord::Horizons { log_time, horizons, .. }
-        | SlotRecord::Format2Horizons { log_time, horizons } => {
-            Some((log_time, horizons.list_time_boundaries()))
-        }
+    decode_chunk(chunk).find_map(|item| match item {
+        ChunkItem::Other(
+            SlotRecord::Horizons { log_time, horizons, .. }
+            | SlotRecord::Format2Horizons { log_time, horizons },
+        ) => Some((log_time, horizons.list_time_boundaries())),
         _ => None,
     })
 }

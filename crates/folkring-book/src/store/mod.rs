@@ -20,7 +20,7 @@ use thiserror::Error;
 
 pub use self::blocks::prefetch_address;
 use self::keys::OpenKeys;
-pub use self::record::{OfferRecord, StoredOffer, decode_leg_terms, decode_terms, skip_varints, take_want};
+pub use self::record::{OfferRecord, StoredOffer, decode_leg_terms, decode_terms};
 use self::table::{Selection, SlotTable};
 use self::undo::{ChunkedQueue, UndoLog, UndoPosition};
 use crate::{KeyHash, MemberId, OfferId, OfferStatus, Revision, SLOT_COUNT, Slot, UnixMillis};

@@ -8,9 +8,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::offer_key::take_identity;
 use crate::varint::{append_varints, take_varint};
+use crate::wants::{EncodedWants, skip_wants, take_want};
 use crate::{
     Good, KeyHash, LegTerms, MemberId, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, Revision,
-    UnixMillis, Want, Wants,
+    UnixMillis, Wants,
 };
 
 /// Every field of an offer version, as checkpoints and backups encode it.
@@ -29,7 +30,6 @@ impl StoredOffer {
 }
 
 const INLINE_BYTES: usize = 38;
-const VARINTS_PER_WANT: usize = 3;
 
 /// The postcard encoding of `terms_version` minus the post's revision, `quantity`, the constraints (`lot_size`,
 /// `minimum_fill`, `expires_at`), the [`OfferIdentity`] and the [`Wants`].
@@ -74,38 +74,14 @@ pub struct OfferRecord {
 
 const _: () = assert!(size_of::<OfferRecord>() <= 72);
 
-/// Decodes one postcard-encoded [`Want`] and advances `bytes` past it.
-#[inline(always)]
-pub fn take_want(bytes: &mut &[u8]) -> Want {
-    Want {
-        good: Good(take_varint(bytes) as u32),
-        limit_give: take_varint(bytes),
-        limit_receive: take_varint(bytes),
-    }
-}
-
-/// Skips whole words by counting the last bytes of varints, because an offer can have 1,024 wants.
-#[inline]
-pub fn skip_varints(bytes: &mut &[u8], mut varint_count: usize) {
-    while varint_count > 8
-        && let Some((word, rest)) = bytes.split_first_chunk()
-    {
-        varint_count -= (!u64::from_le_bytes(*word) & 0x8080_8080_8080_8080).count_ones() as usize;
-        *bytes = rest;
-    }
-    for _ in 0..varint_count {
-        take_varint(bytes);
-    }
-}
-
 /// `terms` starts with an encoded [`OfferIdentity`] and [`Wants`].
 #[inline]
 pub fn decode_terms(mut terms: &[u8]) -> (OfferIdentity, Wants) {
     let bytes = &mut terms;
     let identity = OfferIdentity::take_from(bytes);
-    let wants = match take_varint(bytes) {
-        1 => Wants::from_buf([take_want(bytes)]),
-        want_count => (0..want_count).map(|_| take_want(bytes)).collect(),
+    let wants = match EncodedWants::new(bytes) {
+        EncodedWants::Plain { count: 1, mut bytes } => Wants::from_buf([take_want(&mut bytes)]),
+        wants => wants.collect(),
     };
     (identity, wants)
 }
@@ -115,10 +91,7 @@ pub fn decode_terms(mut terms: &[u8]) -> (OfferIdentity, Wants) {
 pub fn decode_leg_terms(mut terms: &[u8], want_index: u32) -> LegTerms {
     let bytes = &mut terms;
     let (member_id, give_good, _) = take_identity(bytes);
-    let want = (u64::from(want_index) < take_varint(bytes)).then(|| {
-        skip_varints(bytes, VARINTS_PER_WANT * want_index as usize);
-        take_want(bytes)
-    });
+    let want = EncodedWants::new(bytes).nth(want_index as usize);
     LegTerms { member_id, give_good, want }
 }
 
@@ -129,6 +102,7 @@ impl From<StoredOffer> for OfferRecord {
 }
 
 impl OfferRecord {
+    /// Encodes the wants again, which can change the hash of a stored offer. [`Self::take_stored_offer`] keeps it.
     pub fn new(StoredOffer { offer_id, state, identity, wants }: StoredOffer) -> Self {
         Self::from_encoded(offer_id, &state, &mut Vec::with_capacity(128), |buffer| {
             *buffer =
@@ -187,6 +161,12 @@ impl OfferRecord {
 
     pub fn give_good(&self) -> Good {
         take_identity(&mut self.terms.read_from(self.identity_offset)).1
+    }
+
+    pub fn count_wants(&self) -> usize {
+        let mut terms = self.terms.read_from(self.identity_offset);
+        take_identity(&mut terms);
+        EncodedWants::new(terms).len()
     }
 
     /// Returns `None` for an offer without a key.
@@ -297,8 +277,7 @@ impl OfferRecord {
         };
         let terms = *bytes;
         take_identity(bytes);
-        let want_count = take_varint(bytes) as usize;
-        skip_varints(bytes, VARINTS_PER_WANT * want_count);
+        skip_wants(bytes);
         let terms = &terms[..terms.len() - bytes.len()];
         Self::from_encoded(offer_id, &state, buffer, |buffer| buffer.extend_from_slice(terms))
     }

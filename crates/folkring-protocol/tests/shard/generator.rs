@@ -27,6 +27,8 @@ pub struct Generator {
     pub permanent_id_share: f64,
     pub id_time_offset_s: u64,
     pub reference_length: usize,
+    /// The want counts of consecutive revisions.
+    pub want_counts: Vec<u32>,
     pub expires_at: Option<UnixMillis>,
     pub open_offers: Vec<StoredOffer>,
     /// `None` in benchmarks.
@@ -50,6 +52,7 @@ impl Generator {
             permanent_id_share: 0.3,
             id_time_offset_s: 0,
             reference_length: 12,
+            want_counts: vec![1, 1, 20, 1, 1, 1, 2, 1, 1, 5, 1],
             expires_at: None,
             open_offers: Vec::new(),
             model: Some(Model::default()),
@@ -102,7 +105,10 @@ impl Generator {
 
     /// Without `detail`, logs the offer's terms.
     fn log_trader_write(&mut self, previous_version: Revision, offer: StoredOffer, detail: Option<Detail>) {
-        let (identity, wants) = (&encode_value(&offer.identity), &encode_value(&offer.wants));
+        // A log of storage format 4 has wants in their plain form, which its replicas and backups must keep.
+        let is_plain = self.model.is_some() && self.position.revision.0.is_multiple_of(2);
+        let wants = &if is_plain { encode_value(&offer.wants[..]) } else { encode_value(&offer.wants) };
+        let identity = &encode_value(&offer.identity);
         let OfferState { lot_size, minimum_fill, expires_at, .. } = offer.state;
         let detail = detail.unwrap_or(Detail::Terms(LoggedTerms {
             lot_size,
@@ -148,7 +154,13 @@ impl Generator {
                 give_good,
                 client_reference: "r".repeat(self.reference_length).into(),
             },
-            wants: [Want { good, limit_give, limit_receive }].into(),
+            wants: (0..self.want_counts[revision.0 as usize % self.want_counts.len()])
+                .map(|index| Want {
+                    good: Good((good.0 + 7_919 * index) % 10_000),
+                    limit_give,
+                    limit_receive,
+                })
+                .collect(),
         };
         self.record_version(&offer);
         self.log_trader_write(Revision(0), offer, None);

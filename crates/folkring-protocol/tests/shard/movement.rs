@@ -5,7 +5,9 @@ use std::sync::Arc;
 use folkring_book::{Revision, Slot};
 use folkring_history::keys::Table;
 use folkring_shard::restore::{ClusterRestore, StateDigest, find_export_times};
-use folkring_shard_state::export::{SlotRecord, WRAPPER_PREFIX, decode_chunk, is_permanent_result};
+use folkring_shard_state::export::{
+    ChunkItem, SlotRecord, WRAPPER_PREFIX, decode_chunk, is_permanent_result,
+};
 use folkring_storage::FileSystem;
 use folkring_wire::batch::{Control, Position};
 use folkring_wire::codec::append_value;
@@ -202,17 +204,23 @@ fn restores_a_revision_inside_a_batch_to_another_shard_count() {
 /// Like a gateway of storage format 3 or 4 for the `backup` of release 0.1.0.
 fn wrap_chunk_in_format_2(chunk: &[u8]) -> bytes::Bytes {
     let (mut wrapped, mut value) = (Vec::new(), WRAPPER_PREFIX.to_vec());
-    for mut record in decode_chunk(chunk) {
-        if !matches!(record, SlotRecord::OpenOffer(_)) {
-            let is_counted =
-                matches!(&record, SlotRecord::History(entry) if is_permanent_result(&entry.as_entry()));
-            value.truncate(WRAPPER_PREFIX.len());
-            append_value(&mut value, &record);
-            let id_time = (!is_counted).then_some(0);
-            record =
-                SlotRecord::Format2History { table: Table::Results, key: (0, 0), id_time, value: &value };
+    for item in decode_chunk(chunk) {
+        match item {
+            ChunkItem::OpenOffer(record) => {
+                wrapped.push(0);
+                record.append_stored_offer(&mut wrapped);
+            }
+            ChunkItem::Other(record) => {
+                let is_counted =
+                    matches!(&record, SlotRecord::History(entry) if is_permanent_result(&entry.as_entry()));
+                value.truncate(WRAPPER_PREFIX.len());
+                append_value(&mut value, &record);
+                let id_time = (!is_counted).then_some(0);
+                let wrapper: SlotRecord =
+                    SlotRecord::Format2History { table: Table::Results, key: (0, 0), id_time, value: &value };
+                append_value(&mut wrapped, &wrapper);
+            }
         }
-        append_value(&mut wrapped, &record);
     }
     wrapped.into()
 }

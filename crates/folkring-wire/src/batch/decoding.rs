@@ -1,7 +1,7 @@
 //! Reads the format of [`super::encoding`]. Every gateway decodes the whole log.
 
-use folkring_book::store::take_want;
 use folkring_book::varint::take_varint_if;
+use folkring_book::wants::EncodedWants;
 use folkring_book::{Offer, OfferId, OfferIdentity, OfferStatus, Revision, Slot, Wants};
 use folkring_compact::Encoder;
 use smallvec::SmallVec;
@@ -141,8 +141,8 @@ impl Transaction<'_> {
                 encoder.push_progress(change.offer_id, self.revision, change.filled_quantity, change.status);
                 continue;
             };
-            let (identity, wants) = (OfferIdentity::take_from(&mut { terms.identity }), &mut { terms.wants });
-            let wants = (0..take_varint(wants) as usize).map(|_| take_want(wants));
+            let (identity, wants) =
+                (OfferIdentity::take_from(&mut { terms.identity }), EncodedWants::new(terms.wants));
             let state = terms.build_state(self.revision, change);
             encoder.push_offer_with_wants(
                 &Offer::from_parts(change.offer_id, identity, Wants::new(), &state),
