@@ -60,6 +60,8 @@ pub struct LogRecovery {
     progressed_at: Instant,
     /// When a reply last came from another machine.
     heard_at: Instant,
+    /// When such a reply last ended a silence of more than `health_timeout`.
+    resumed_at: Instant,
     /// Adds one `shard_tick` per round of requests, so that a long merge makes no replica look silent.
     request_duration: Duration,
     request_pacer: Pacer,
@@ -95,6 +97,7 @@ impl LogRecovery {
             request,
             progressed_at: context.now,
             heard_at: context.now,
+            resumed_at: context.now,
             request_duration: Duration::ZERO,
             followed_generation: LogGeneration::default(),
             request_pacer: Pacer::default(),
@@ -142,6 +145,9 @@ impl LogRecovery {
         }
         let get_machine = |node_id| context.map().nodes.get(&node_id).map(|spec| spec.machine_id);
         if get_machine(from) != get_machine(context.node_id) {
+            if context.now > self.heard_at + context.settings.health_timeout() {
+                self.resumed_at = context.now;
+            }
             self.heard_at = context.now;
         }
         self.pending_requests.record_reply(from, &reply);
@@ -236,10 +242,11 @@ impl LogRecovery {
             return Err(format!("no page of a log was transferred for {LOG_RECOVERY_TIMEOUT:?}"));
         }
         // A page on a slow link delays the other sequencers' messages, so their absence counts only after it has arrived.
+        // The first reply after that delay need not be progress, and can precede those messages.
         let sequencer_count = consensus.list_live_sequencers().len();
         self.sequencer_count = self.sequencer_count.max(sequencer_count);
         if sequencer_count < self.sequencer_count
-            && (context.now < self.progressed_at + context.settings.health_timeout()
+            && (context.now < self.progressed_at.max(self.resumed_at) + context.settings.health_timeout()
                 || context.now > self.heard_at + context.settings.shard_tick() * 2)
         {
             return Ok(None);
