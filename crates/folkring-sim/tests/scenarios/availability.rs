@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use folkring_book::{Good, MemberId, OfferTerms, Operation, Proposal, Refusal, Want, WriteResult};
+use folkring_book::{MemberId, OfferTerms, Operation, Proposal, Refusal, WriteResult};
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
 use folkring_wire::stream::PublisherMessage;
 use folkring_wire::{Message, Role};
@@ -11,8 +11,7 @@ use crate::fixture::{Fixture, carries_log, expect_commit};
 
 /// A post of more than 10 KB.
 fn build_large_post(member_id: u64) -> Operation {
-    let build_want = |good| Want { good: Good(good), limit_give: 1 << 30, limit_receive: 1 << 30 };
-    let wants = (0..1_024).map(build_want).collect();
+    let wants = crate::large_replies::build_large_wants(1 << 30);
     Operation::Post(OfferTerms { wants, ..Workload::create_terms(MemberId(member_id), 5) })
 }
 

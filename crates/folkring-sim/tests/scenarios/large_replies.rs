@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use folkring_book::{
-    Effect, Good, MemberId, Offer, OfferTerms, Operation, Refusal, Want, WriteResult,
+    Effect, Good, MemberId, Offer, OfferTerms, Operation, Refusal, Want, Wants, WriteResult,
     limits::{MAX_QUANTITY, MAX_WANT_COUNT},
 };
 use folkring_gateway::{ReadRequest, ReadResponse};
@@ -16,14 +16,16 @@ use crate::fixture::Fixture;
 /// `MAX_QUEUED_BYTES` of the host's transport, which closes a link that has queued more.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 
+/// `MAX_WANT_COUNT` wants with `limit`. The first differs so much from the others that packing them saves almost nothing.
+pub fn build_large_wants(limit: u64) -> Wants {
+    let first = Want { good: Good(u32::MAX), limit_give: 1, limit_receive: 1 };
+    let create_want = |index| Want { good: Good(index as u32), limit_give: limit, limit_receive: limit };
+    [first].into_iter().chain((1..MAX_WANT_COUNT).map(create_want)).collect()
+}
+
 /// Posts offers of one member that have `MAX_WANT_COUNT` wants, which is about 20 KB each.
 pub fn post_large_offers(fixture: &mut Fixture, offer_count: usize) -> Vec<Offer> {
-    let create_want = |index: usize| Want {
-        good: Good(index as u32 + 1),
-        limit_give: MAX_QUANTITY - index as u64,
-        limit_receive: MAX_QUANTITY - index as u64 - 1,
-    };
-    let wants = (0..MAX_WANT_COUNT).map(create_want).collect();
+    let wants = build_large_wants(MAX_QUANTITY);
     let terms = OfferTerms { wants, ..Workload::create_terms(MemberId(1), 1_000_000) };
     let post_offer = |_| match fixture.commit_operation(Operation::Post(terms.clone())) {
         Effect::Offer(offer) => offer,

@@ -107,11 +107,12 @@ fn fill_stream_has_loop_and_owner_fills_once_in_revision_order() {
     }
 }
 
-/// The fields of a post with the most wants, each of the greatest size.
+/// The fields of a post with the most wants. All but the first have the greatest size, so that packing saves little.
 pub fn create_large_terms(member_id: u64) -> Value {
-    let limit = (1_u64 << 62).to_string();
-    let create_want =
-        |index: u32| json!({ "good": (1 << 31) + index, "limit_give": limit, "limit_receive": limit });
+    let create_want = |index: u32| {
+        let (good, limit) = if index == 0 { (1, 1) } else { ((1 << 31) + index, 1_u64 << 62) };
+        json!({ "good": good, "limit_give": limit.to_string(), "limit_receive": limit.to_string() })
+    };
     json!({ "member_id": member_id, "wants": Value::from_iter((0..1024).map(create_want)) })
 }
 

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use folkring_book::{
-    Effect, Good, MemberId, OfferTerms, Operation, Revision, Want,
+    Effect, MemberId, OfferTerms, Operation, Revision,
     limits::{MAX_QUANTITY, MAX_WANT_COUNT},
 };
 use folkring_gateway::ReadRequest;
@@ -58,12 +58,7 @@ fn list_replicas(fixture: &Fixture) -> Vec<NodeId> {
 }
 
 pub(super) fn build_large_post(member_id: MemberId) -> Operation {
-    let create_want = |index: usize| Want {
-        good: Good(index as u32 + 1),
-        limit_give: MAX_QUANTITY - index as u64,
-        limit_receive: MAX_QUANTITY - index as u64 - 1,
-    };
-    let wants = (0..MAX_WANT_COUNT).map(create_want).collect();
+    let wants = crate::large_replies::build_large_wants(MAX_QUANTITY);
     Operation::Post(OfferTerms { wants, ..Workload::create_terms(member_id, 1) })
 }
 

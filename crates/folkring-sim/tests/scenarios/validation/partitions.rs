@@ -337,8 +337,9 @@ fn put_asks_no_partition_and_its_offer_clears_without_a_shard() {
 #[test]
 fn partition_sends_a_wide_offer_only_to_a_write_that_has_paid_for_it() {
     run_partitioned_scenario(|fixture| {
-        let wants =
-            (100..300).map(|good| Want { good: Good(good), limit_give: 1, limit_receive: 1 }).collect();
+        let wants = (100..300)
+            .map(|good| Want { good: Good(good), limit_give: good.into(), limit_receive: good.into() })
+            .collect();
         let post = Operation::Post(OfferTerms { wants, ..Workload::create_terms(MemberId(7), 5) });
         let Effect::Offer(offer) = fixture.commit_operation(post) else { panic!("a post returns its offer") };
         fixture.run_for(10 * MILLISECOND);
