@@ -60,7 +60,9 @@ def list_stage_rows(report: Any) -> list[str]:
 def list_tail_rows(report: Any, loads: list[Load]) -> list[str]:
     stages = sorted(report["stall_free"]["stages_ms"], key=lambda stage: stage["mean"] - stage["tail_mean"])
     excesses = ", ".join(f"{stage['stage']} {stage['tail_mean'] - stage['mean']:.1f}" for stage in stages[:3])
-    servers = [load for load in loads if load[0] not in ("generator", "feed gateway", "feed relay")]
+    servers = [
+        load for load in loads if load[0] not in ("generator", "feed gateway", "feed relay", "frame relay")
+    ]
     servers.sort(key=lambda load: -load[2]["stolen %"] - load[2]["run queue %"])
     return [
         f"\nThe slowest 2% of the stall-free loops spent this many ms more than the mean: {excesses}",

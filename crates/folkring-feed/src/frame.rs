@@ -1,12 +1,11 @@
 //! A run of whole transactions, encoded once for all subscribers, or never if there is none.
 //!
-//! Each block of a frame is one `FeedFrame` message. A frame has several if log servers have encoded them.
+//! Each block of a frame is one `FeedFrame` message. A frame has several if log servers have encoded them, or if it is large.
 
 use std::io::Write;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use folkring_api::columns::compact::MAX_ROW_COUNT;
 use folkring_api::{ChangeEvent, v1};
 use folkring_book::{MemberId, OfferChange, OfferId, Revision, UnixMillis};
 use folkring_wire::batch::{CommittedBatch, FeedBlock, FeedBlockBuilder, MAX_FRAME_ROW_COUNT, Transaction};
@@ -15,11 +14,11 @@ use rustc_hash::FxHashSet;
 
 use crate::encoding::{Encoding, decode_block};
 use crate::goods_filter::GoodsFilter;
-use crate::grpc_message::{HEADER_BYTES, append_message, encode_message, take_message};
+use crate::grpc_message::{HEADER_BYTES, append_message, take_message};
 use crate::visibility::{Encodings, Visibility};
 
-/// Bounds a frame whose encoding is deferred, measured in the log's encoding. There a row takes at least two bytes.
-const MAX_DEFERRED_BYTES: usize = 2 * MAX_ROW_COUNT;
+/// Bounds the time in which the first reader encodes a deferred frame. It is measured in the log's encoding.
+const MAX_DEFERRED_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum FeedFormat {
@@ -74,7 +73,7 @@ impl Frame {
         };
         let encode_batch = || {
             let mut builder = FrameBuilder::new(self.after_revision);
-            batch.visit_transactions(|transaction| builder.push_transaction(transaction, batch.log_time));
+            batch.list_feed_blocks().into_iter().for_each(|block| builder.push_block(block, batch.log_time));
             builder.take_messages()
         };
         encodings.get_or_init(encode_batch).get(visibility)
@@ -96,26 +95,31 @@ impl Frame {
             }
     }
 
-    /// Returns the frame's commit time and changes.
-    pub fn decode_changes(&self, visibility: Visibility) -> (UnixMillis, Vec<OfferChange>) {
-        let (mut messages, mut committed_at_ms, mut changes) =
-            (self.get_message(visibility), None, Vec::new());
-        while !messages.is_empty() {
-            let message = v1::FeedFrame::decode(take_message(&mut messages)).expect("the builder encoded it");
-            committed_at_ms.get_or_insert(message.committed_at_ms);
-            match decode_block(&message.columns) {
-                first if changes.is_empty() => changes = first,
-                further => changes.extend(further),
-            }
-        }
-        (committed_at_ms.expect("a frame has a message"), changes)
+    fn decode_messages(
+        &self,
+        visibility: Visibility,
+    ) -> impl Iterator<Item = (v1::FeedFrame, Vec<OfferChange>)> {
+        let mut messages = self.get_message(visibility);
+        std::iter::from_fn(move || {
+            let message = (!messages.is_empty()).then(|| take_message(&mut messages))?;
+            let message = v1::FeedFrame::decode(message).expect("the builder encoded it");
+            let changes = decode_block(&message.columns);
+            Some((message, changes))
+        })
+    }
+
+    pub fn decode_changes(&self, visibility: Visibility) -> Vec<OfferChange> {
+        let mut messages = self.decode_messages(visibility);
+        let (_, mut changes) = messages.next().expect("a frame has a message");
+        messages.for_each(|(_, further_changes)| changes.extend(further_changes));
+        changes
     }
 
     /// Whether the frame changes an offer of the member, whose open offers are `offer_ids`.
     pub fn concerns_member(&self, member_id: MemberId, offer_ids: &FxHashSet<OfferId>) -> bool {
         let index = self.member_index.get_or_init(|| {
             let (mut member_ids, mut offer_ids) = (Vec::new(), Vec::new());
-            for change in self.decode_changes(Visibility::WithoutReferences).1 {
+            for change in self.decode_changes(Visibility::WithoutReferences) {
                 match change {
                     OfferChange::Whole(offer) => member_ids.push(offer.member_id),
                     OfferChange::Progress { offer_id, .. } => offer_ids.push(offer_id),
@@ -137,31 +141,33 @@ impl Frame {
 
     /// Returns the part after `revision`, for a subscriber that starts inside this frame.
     pub fn split_after(&self, revision: Revision) -> Self {
-        let (committed_at_ms, changes) = self.decode_changes(Visibility::WithReferences);
         let mut builder = FrameBuilder::new(revision);
-        builder.advance_to(self.last_revision, committed_at_ms);
-        builder.open_block.last_revision = Some(self.last_revision);
-        let later_changes = changes.iter().filter(|change| get_version(change) > revision);
-        later_changes.for_each(|change| builder.open_block.encoder.push_change(change));
+        let messages = self.decode_messages(Visibility::WithReferences);
+        for (message, changes) in messages.filter(|(message, _)| message.last_revision > revision.0) {
+            let mut block = FeedBlockBuilder::default();
+            block.last_revision = Some(Revision(message.last_revision));
+            let later_changes = changes.iter().filter(|change| get_version(change) > revision);
+            later_changes.for_each(|change| block.encoder.push_change(change));
+            builder.push_block(block.take_block().expect("last_revision is set"), message.committed_at_ms);
+        }
         builder.take_frame()
     }
 
     /// Decodes the frame and encodes it in `format`. A `filter` also omits the events that it empties.
     pub fn convert(&self, format: FeedFormat, visibility: Visibility, filter: Option<&GoodsFilter>) -> Bytes {
-        let (committed_at_ms, mut changes) = self.decode_changes(visibility);
-        if let Some(filter) = filter {
-            changes.retain(|change| filter.includes_change(change));
+        let is_included = |change: &OfferChange| filter.is_none_or(|filter| filter.includes_change(change));
+        let FeedFormat::Grpc(encoding) = format else {
+            let mut changes = self.decode_changes(visibility);
+            changes.retain(is_included);
+            return self.encode_events(&changes, filter.is_none());
+        };
+        let mut bytes = Vec::new();
+        for (message, mut changes) in self.decode_messages(visibility) {
+            changes.retain(is_included);
+            let (change_count, columns) = (changes.len() as u32, encoding.encode_changes(&changes));
+            append_message(&mut bytes, &v1::FeedFrame { change_count, columns, ..message });
         }
-        match format {
-            FeedFormat::Grpc(encoding) => encode_message(&v1::FeedFrame {
-                after_revision: self.after_revision.0,
-                last_revision: self.last_revision.0,
-                change_count: changes.len() as u32,
-                columns: encoding.encode_changes(&changes),
-                committed_at_ms,
-            }),
-            FeedFormat::ServerSentEvents => self.encode_events(&changes, filter.is_none()),
-        }
+        bytes.into()
     }
 
     /// Encodes one event per transaction, or a progress event if the frame has none. The last event is always included.
@@ -231,7 +237,10 @@ impl FrameBuilder {
     /// Ignores a transaction at or before the builder's position.
     pub fn push_transaction(&mut self, transaction: &Transaction, log_time: UnixMillis) {
         if transaction.revision > self.last_revision {
-            self.advance_to(transaction.revision, log_time);
+            if self.open_block.last_revision.is_none() {
+                self.open_block_time = log_time;
+            }
+            self.last_revision = transaction.revision;
             self.open_block.push_transaction(transaction);
         }
     }
@@ -243,13 +252,6 @@ impl FrameBuilder {
         self.last_revision = block.last_revision;
         self.row_count += block.row_count;
         self.blocks.push((block, log_time));
-    }
-
-    fn advance_to(&mut self, revision: Revision, log_time: UnixMillis) {
-        if self.open_block.last_revision.is_none() {
-            self.open_block_time = log_time;
-        }
-        self.last_revision = revision;
     }
 
     fn close_block(&mut self) {
@@ -294,7 +296,9 @@ impl FrameBuilder {
 
 #[cfg(test)]
 mod tests {
-    use folkring_book::Offer;
+    use folkring_book::{Offer, OfferStatus};
+    use folkring_test_support::log::encode_batch;
+    use folkring_wire::batch::{Change, Detail};
 
     use super::*;
 
@@ -329,10 +333,41 @@ mod tests {
         }
         assert!(messages.is_empty());
         let changes = vec![build_post(11, ""), build_post(13, "secret"), build_post(14, "")];
-        assert_eq!(
-            frame.split_after(Revision(12)).decode_changes(Visibility::WithReferences).1,
-            changes[1..]
-        );
-        assert_eq!(frame.decode_changes(Visibility::WithReferences), (111, changes));
+        assert_eq!(frame.split_after(Revision(12)).decode_changes(Visibility::WithReferences), changes[1..]);
+        assert_eq!(frame.decode_changes(Visibility::WithReferences), changes);
+    }
+
+    #[test]
+    fn large_deferred_frame_has_small_messages_in_every_encoding() {
+        let build_transaction = |revision| {
+            let change = Change {
+                offer_id: OfferId(1 << 12),
+                previous_version: Revision(1),
+                quantity: 1,
+                filled_quantity: 0,
+                fill_quantity: 0,
+                status: OfferStatus::Cancelled,
+            };
+            let changes = [change][..].into();
+            Transaction { revision: Revision(revision), request: None, changes, detail: Detail::CloseOffers }
+        };
+        let transactions = Vec::from_iter((2..3 * MAX_FRAME_ROW_COUNT as u64).map(build_transaction));
+        let mut batch = encode_batch(&transactions, 0);
+        batch.previous.revision = Revision(1);
+        let frame = Frame::create_deferred(&batch).unwrap();
+        for (frame, encoding) in
+            [(&frame, Encoding::Columns), (&frame.split_after(Revision(5)), Encoding::Compact)]
+        {
+            let (mut messages, mut position) = (
+                frame.encode(FeedFormat::Grpc(encoding), Visibility::WithReferences),
+                frame.after_revision.0,
+            );
+            while !messages.is_empty() {
+                let message = v1::FeedFrame::decode(take_message(&mut messages)).unwrap();
+                assert_eq!(message.after_revision, std::mem::replace(&mut position, message.last_revision));
+                assert!(message.change_count as usize <= MAX_FRAME_ROW_COUNT);
+            }
+            assert_eq!(position, frame.last_revision.0);
+        }
     }
 }

@@ -65,7 +65,7 @@ impl MemberDispatcher {
             let lookup = ring.borrow().find_frame_after(self.revision);
             match lookup {
                 Lookup::Frame { frame, .. } => {
-                    self.dispatch_changes(frame.decode_changes(Visibility::WithReferences).1);
+                    self.dispatch_changes(frame.decode_changes(Visibility::WithReferences));
                     self.revision = frame.last_revision;
                 }
                 Lookup::Current => return,

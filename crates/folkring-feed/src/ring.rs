@@ -139,7 +139,7 @@ mod tests {
         let Lookup::Frame { frame, .. } = ring.find_frame_after(Revision(101)) else {
             panic!("revision 102 is retained")
         };
-        let (_, changes) = frame.split_after(Revision(101)).decode_changes(Visibility::WithReferences);
+        let changes = frame.split_after(Revision(101)).decode_changes(Visibility::WithReferences);
         assert_eq!(changes.iter().map(|change| change.offer_id().0).collect::<Vec<_>>(), [1020, 1021, 1022]);
 
         ring.restart_after(Revision(last_revision + 10));

@@ -90,7 +90,7 @@ fn list_receipts(batch: &CommittedBatch) -> Vec<Receipt> {
 fn list_hot_offers(newest_frames: &[Arc<Frame>]) -> Vec<v1::HotOffer> {
     let changes = newest_frames
         .iter()
-        .flat_map(|frame| frame.decode_changes(Visibility::WithoutReferences).1.into_iter().rev());
+        .flat_map(|frame| frame.decode_changes(Visibility::WithoutReferences).into_iter().rev());
     let mut change_counts = FxHashMap::<u64, u32>::default();
     for change in changes.take(SAMPLED_CHANGE_COUNT) {
         *change_counts.entry(change.offer_id().0).or_default() += 1;

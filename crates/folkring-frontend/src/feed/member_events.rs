@@ -230,8 +230,7 @@ impl MemberStream {
             return Ok(Bytes::new());
         }
         let encode_events = || {
-            let (mut events, (_, mut changes)) =
-                (Vec::new(), frame.decode_changes(Visibility::WithReferences));
+            let (mut events, mut changes) = (Vec::new(), frame.decode_changes(Visibility::WithReferences));
             changes.retain(|change| {
                 get_version(change) > position && track_change(member_id, offer_ids, change)
             });
