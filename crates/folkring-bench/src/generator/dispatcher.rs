@@ -9,7 +9,8 @@ use slab::Slab;
 
 use super::Context;
 use super::deferred::DeferredQueue;
-use super::handoff::{Handoff, ScheduledProposal};
+use super::handoff::Handoff;
+use super::proposal_list::ScheduledProposal;
 use super::request::{PendingRequest, Purpose, RequestHandle};
 use super::timers::TimerQueue;
 use crate::clock::ms_to_us;
@@ -135,14 +136,13 @@ impl Dispatcher {
         self.create_request_of(sender, operation, purpose, time_us)
     }
 
-    pub fn create_proposal(&mut self, proposal: ScheduledProposal) -> RequestHandle {
-        let (sender, purpose) =
-            (Sender::Fleet(proposal.fleet_index as u32), Purpose::Proposal(proposal.attributes));
-        let handle = self.create_request_of(sender, proposal.operation, purpose, proposal.submit_us);
+    pub fn create_proposal(&mut self, proposal: ScheduledProposal, operation: Operation) -> RequestHandle {
+        let (sender, purpose) = (Sender::Fleet(proposal.fleet_index), Purpose::Proposal(proposal.attributes));
+        let handle = self.create_request_of(sender, operation, purpose, proposal.submit_us);
         self.get_request(handle).builder_index =
-            Some(proposal.builder_index).filter(|&index| index != self.worker_index);
-        if let Some((operation, delay_us)) = proposal.duplicate {
-            self.add_duplicate(handle, delay_us).operation = *operation;
+            Some(proposal.builder_index as usize).filter(|&index| index != self.worker_index);
+        if let Some((operation, delay_us)) = proposal.duplicate.map(|duplicate| *duplicate) {
+            self.add_duplicate(handle, delay_us).operation = operation;
         }
         handle
     }

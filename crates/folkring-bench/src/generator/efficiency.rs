@@ -91,7 +91,16 @@ impl EfficiencyTracker {
         }
     }
 
-    pub fn add_verdict(&mut self, verdict: Verdict, replica: &Replica, progress: &Progress) {
+    /// Empties `verdicts`.
+    pub fn add_verdicts(&mut self, verdicts: &mut Vec<Verdict>, replica: &Replica, progress: &Progress) {
+        let rejections = verdicts.iter().filter(|verdict| !verdict.is_cleared);
+        let named_legs =
+            rejections.filter_map(|verdict| verdict.offer_versions.get(usize::from(verdict.leg_index)));
+        named_legs.for_each(|&(offer_id, version)| replica.prefetch_supersession(offer_id, version));
+        verdicts.drain(..).for_each(|verdict| self.add_verdict(verdict, replica, progress));
+    }
+
+    fn add_verdict(&mut self, verdict: Verdict, replica: &Replica, progress: &Progress) {
         let is_stale = |&(offer_id, version): &(u64, u64)| {
             replica
                 .find_supersession(offer_id, version)

@@ -9,15 +9,16 @@
 
 use std::sync::Arc;
 
-use folkring_checker::event::{Operation, VersionCheck};
+use folkring_checker::event::{Leg, Operation, VersionCheck};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use smallvec::SmallVec;
 
 use super::Context;
 use super::dispatcher::Dispatcher;
-use super::handoff::{Handoff, ScheduledProposal};
+use super::handoff::HandoffSender;
 use super::loops::{Cycle, Legs, LoopBuilder, LoopSpecification};
+use super::proposal_list::{ProposalCalendar, ScheduledProposal};
 use super::replica::Replica;
 use super::request::{ProposalAttributes, RequestHandle};
 use super::timers::TimerQueue;
@@ -121,6 +122,8 @@ pub(crate) struct Fleets {
     buffers: Vec<FleetBuffer>,
     /// By class: this worker's fleets, and their share of all reads.
     own_classes: Vec<(Vec<usize>, f64)>,
+    /// The proposals of this worker's fleets, until they move to `timers`.
+    pub calendar: ProposalCalendar,
     /// A buffer index, and either a proposal that enters the buffer or `None` for its deadline.
     timers: TimerQueue<(u32, Option<RequestHandle>)>,
     pub unbuilt_count: u64,
@@ -155,6 +158,7 @@ impl Fleets {
             worker_index,
             buffers,
             own_classes,
+            calendar: ProposalCalendar::new(schedule.start_us),
             timers: TimerQueue::new(),
             unbuilt_count: 0,
             context,
@@ -163,12 +167,18 @@ impl Fleets {
     }
 
     /// Builds the proposals of every read until `now_us`.
-    pub fn build_proposals(&mut self, now_us: u64, replica: &Replica, dispatcher: &mut Dispatcher) {
+    pub fn build_proposals(
+        &mut self,
+        now_us: u64,
+        replica: &Replica,
+        dispatcher: &mut Dispatcher,
+        handoffs: &mut HandoffSender,
+    ) {
         let mut processes = std::mem::take(&mut self.processes);
         processes.retain_mut(|process| {
             while process.next_us < process.end_us && process.get_build_time_us() <= now_us as f64 {
                 if let Some(group) = self.draw_group(process) {
-                    self.build_group(group, replica, dispatcher);
+                    self.build_group(group, replica, dispatcher, handoffs);
                 }
                 process.next_us += draw_interval_us(&mut process.random, process.rate_per_s);
             }
@@ -178,6 +188,13 @@ impl Fleets {
     }
 
     pub fn release_due_proposals(&mut self, now_us: u64, dispatcher: &mut Dispatcher) {
+        let context = &*self.context;
+        self.calendar.drain_imminent(now_us, |proposal, legs| {
+            let (buffer_index, submit_us) =
+                (context.clients.get_local_index(proposal.fleet_index as usize), proposal.submit_us);
+            let handle = dispatcher.create_proposal(proposal, create_operation(context, legs));
+            self.timers.push(submit_us, (buffer_index as u32, Some(handle)));
+        });
         while let Some((due_us, (buffer_index, handle))) = self.timers.pop_due(now_us) {
             let buffer = &mut self.buffers[buffer_index as usize];
             buffer.handles.extend(handle);
@@ -257,7 +274,13 @@ impl Fleets {
         Some((cycle, legs))
     }
 
-    fn build_group(&mut self, mut group: Group, replica: &Replica, dispatcher: &mut Dispatcher) {
+    fn build_group(
+        &mut self,
+        mut group: Group,
+        replica: &Replica,
+        dispatcher: &mut Dispatcher,
+        handoffs: &mut HandoffSender,
+    ) {
         let specification = self.draw_specification();
         let Some((first_cycle, first_legs)) = self.build_loop(specification, replica) else {
             self.unbuilt_count +=
@@ -315,12 +338,13 @@ impl Fleets {
             } else {
                 fleets.start + (fleet_index - fleets.start) % step
             };
-            let (builder_index, operation) = (self.worker_index, self.create_operation(legs));
             let duplicate = (dispatcher.draw_duplicate_delay_us(submit_us))
-                .map(|delay_us| (Box::new(self.build_duplicate(&operation, replica)), delay_us));
-            let proposal =
-                ScheduledProposal { builder_index, fleet_index, submit_us, operation, attributes, duplicate };
-            self.schedule_proposal(proposal, dispatcher);
+                .map(|delay_us| Box::new((self.build_duplicate(&legs, replica), delay_us)));
+            let Context { clients, mailboxes, .. } = &*self.context;
+            let (builder_index, worker_index) = (self.worker_index as u32, clients.find_worker(fleet_index));
+            let fleet_index = fleet_index as u32;
+            let proposal = ScheduledProposal { builder_index, fleet_index, submit_us, attributes, duplicate };
+            handoffs.send_proposal(mailboxes, worker_index, proposal, &legs);
         }
     }
 
@@ -335,30 +359,19 @@ impl Fleets {
         first_fleets.collect()
     }
 
-    fn create_operation(&self, legs: Legs) -> Operation {
-        let version_check =
-            if self.context.options.same_terms { VersionCheck::SameTerms } else { VersionCheck::Exact };
-        Operation::Propose { legs, version_check }
-    }
-
-    fn build_duplicate(&mut self, original: &Operation, replica: &Replica) -> Operation {
+    fn build_duplicate(&mut self, original_legs: &[Leg], replica: &Replica) -> Operation {
         if self.content_random.random_bool(self.context.workload.retries.changed_payload_share) {
             let specification = self.draw_specification();
             if let Some((_, legs)) = self.build_loop(specification, replica) {
-                return self.create_operation(legs);
+                return create_operation(&self.context, &legs);
             }
         }
-        original.clone()
+        create_operation(&self.context, original_legs)
     }
+}
 
-    /// Queues a proposal for its fleet's buffer, or passes it to the worker that runs that fleet.
-    pub fn schedule_proposal(&mut self, proposal: ScheduledProposal, dispatcher: &mut Dispatcher) {
-        let Context { clients, mailboxes, .. } = &*self.context;
-        let (worker_index, submit_us) = (clients.find_worker(proposal.fleet_index), proposal.submit_us);
-        if worker_index != self.worker_index {
-            return mailboxes.send_handoff(worker_index, Handoff::Proposal(proposal));
-        }
-        let buffer_index = clients.get_local_index(proposal.fleet_index) as u32;
-        self.timers.push(submit_us, (buffer_index, Some(dispatcher.create_proposal(proposal))));
-    }
+fn create_operation(context: &Context, legs: &[Leg]) -> Operation {
+    let version_check =
+        if context.options.same_terms { VersionCheck::SameTerms } else { VersionCheck::Exact };
+    Operation::Propose { legs: Legs::from_slice(legs), version_check }
 }

@@ -7,35 +7,94 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use folkring_checker::event::{Attempt, Operation};
+use folkring_checker::event::{Attempt, Leg};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::efficiency::Verdict;
-use super::request::ProposalAttributes;
+use super::loops::Legs;
+use super::proposal_list::{ProposalList, ScheduledProposal};
 
 /// A proposal leaves for another generator this long before its submit time at the latest.
 const PROPOSAL_LEAD_US: u64 = 25_000;
 /// A result waits this long for a proposal with which it can share a packet.
 const MAX_RESULT_DELAY_US: u64 = 250_000;
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ScheduledProposal {
-    pub builder_index: usize,
-    pub fleet_index: usize,
-    pub submit_us: u64,
-    pub operation: Operation,
-    pub attributes: ProposalAttributes,
-    /// The body of a duplicate, and its delay from the first attempt.
-    pub duplicate: Option<(Box<Operation>, u64)>,
-}
+/// Replace those two within a generator. There a transfer costs a lock and cache misses, which a batch shares.
+const LOCAL_PROPOSAL_LEAD_US: u64 = 10_000;
+const MAX_LOCAL_RESULT_DELAY_US: u64 = 10_000;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Handoff {
-    Proposal(ScheduledProposal),
+    Proposal(ScheduledProposal, Legs),
     Verdict(Verdict),
     Attempt(Box<Attempt>),
+}
+
+/// Handoffs for one worker of this generator.
+#[derive(Default)]
+pub(crate) struct HandoffBatch {
+    pub proposals: ProposalList,
+    pub verdicts: Vec<Verdict>,
+    pub attempts: Vec<Attempt>,
+}
+
+/// Collects one worker's handoffs for the workers of its generator, itself included.
+pub(crate) struct HandoffSender {
+    /// By local worker, each with its due time.
+    batches: Vec<(u64, HandoffBatch)>,
+}
+
+impl HandoffSender {
+    pub fn new(mailboxes: &Mailboxes) -> Self {
+        Self { batches: mailboxes.inboxes.iter().map(|_| (u64::MAX, HandoffBatch::default())).collect() }
+    }
+
+    /// Returns `None` for a worker of another generator.
+    fn get_batch(
+        &mut self,
+        mailboxes: &Mailboxes,
+        worker_index: usize,
+        due_us: u64,
+    ) -> Option<&mut HandoffBatch> {
+        let local_index = worker_index.checked_sub(mailboxes.generator_index * self.batches.len())?;
+        let (batch_due_us, batch) = self.batches.get_mut(local_index)?;
+        *batch_due_us = due_us.min(*batch_due_us);
+        Some(batch)
+    }
+
+    pub fn send_proposal(
+        &mut self,
+        mailboxes: &Mailboxes,
+        worker_index: usize,
+        proposal: ScheduledProposal,
+        legs: &[Leg],
+    ) {
+        match self.get_batch(mailboxes, worker_index, proposal.submit_us - LOCAL_PROPOSAL_LEAD_US) {
+            Some(batch) => batch.proposals.push_proposal(proposal, legs),
+            None => mailboxes.send_handoff(worker_index, Handoff::Proposal(proposal, Legs::from_slice(legs))),
+        }
+    }
+
+    pub fn send_verdict(&mut self, mailboxes: &Mailboxes, worker_index: usize, verdict: Verdict) {
+        match self.get_batch(mailboxes, worker_index, verdict.received_at_us + MAX_LOCAL_RESULT_DELAY_US) {
+            Some(batch) => batch.verdicts.push(verdict),
+            None => mailboxes.send_handoff(worker_index, Handoff::Verdict(verdict)),
+        }
+    }
+
+    /// Delivers the batches that are due at `time_us`.
+    pub fn flush_batches(&mut self, mailboxes: &Mailboxes, time_us: u64) {
+        for ((due_us, batch), inbox) in self.batches.iter_mut().zip(&mailboxes.inboxes) {
+            if *due_us <= time_us {
+                *due_us = u64::MAX;
+                let inbox = &mut *inbox.lock();
+                inbox.proposals.append_list(&mut batch.proposals);
+                inbox.verdicts.append(&mut batch.verdicts);
+            }
+        }
+    }
 }
 
 /// Encoded pairs of a worker index and a [`Handoff`], for one other generator.
@@ -48,7 +107,7 @@ struct Outbox {
 pub(crate) struct Mailboxes {
     generator_index: usize,
     /// By local worker.
-    inboxes: Vec<Mutex<Vec<Handoff>>>,
+    inboxes: Vec<Mutex<HandoffBatch>>,
     /// By generator.
     outboxes: Vec<Mutex<Outbox>>,
     /// No outbox is due earlier.
@@ -74,10 +133,15 @@ impl Mailboxes {
 
     pub fn send_handoff(&self, worker_index: usize, handoff: Handoff) {
         if self.is_local(worker_index) {
-            return self.inboxes[worker_index % self.inboxes.len()].lock().push(handoff);
+            let inbox = &mut *self.inboxes[worker_index % self.inboxes.len()].lock();
+            return match handoff {
+                Handoff::Proposal(proposal, legs) => inbox.proposals.push_proposal(proposal, &legs),
+                Handoff::Verdict(verdict) => inbox.verdicts.push(verdict),
+                Handoff::Attempt(attempt) => inbox.attempts.push(*attempt),
+            };
         }
         let due_us = match &handoff {
-            Handoff::Proposal(proposal) => proposal.submit_us - PROPOSAL_LEAD_US,
+            Handoff::Proposal(proposal, _) => proposal.submit_us - PROPOSAL_LEAD_US,
             Handoff::Verdict(verdict) => verdict.received_at_us + MAX_RESULT_DELAY_US,
             Handoff::Attempt(attempt) => attempt.received_at_us + MAX_RESULT_DELAY_US,
         };
@@ -91,7 +155,7 @@ impl Mailboxes {
     }
 
     /// Exchanges the inbox of a local worker with the empty `handoffs`, so that both keep their capacity.
-    pub fn take_handoffs(&self, worker_index: usize, handoffs: &mut Vec<Handoff>) {
+    pub fn take_handoffs(&self, worker_index: usize, handoffs: &mut HandoffBatch) {
         std::mem::swap(&mut *self.inboxes[worker_index % self.inboxes.len()].lock(), handoffs);
     }
 

@@ -20,6 +20,7 @@ mod loader;
 mod loops;
 mod market;
 mod progress;
+mod proposal_list;
 mod recorder;
 mod replica;
 mod request;

@@ -54,6 +54,11 @@ impl Progress {
         (&self.submit_times[revision as usize & (capacity - 1)], revision >> capacity.ilog2() << TIME_BITS)
     }
 
+    /// Other workers write the neighbouring entries, so an entry is rarely in this core's cache.
+    pub fn prefetch_submit_time(&self, revision: u64) {
+        folkring_book::store::prefetch_address(self.locate_revision(revision).0);
+    }
+
     /// Keeps the earliest time, because retries and duplicates report the same revision.
     pub fn record_submit_time(&self, revision: u64, time_us: u64) {
         if self.get_submit_time_us(revision).is_none_or(|known_us| time_us < known_us) {

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::Context;
 use super::dispatcher::Observer;
 use super::efficiency::{EfficiencyTracker, Verdict};
-use super::handoff::Handoff;
+use super::handoff::HandoffSender;
 use super::progress::LagSample;
 use super::replica::Replica;
 use super::request::{PendingRequest, Purpose};
@@ -30,6 +30,7 @@ const MAX_CANCEL_PROBES: usize = 64;
 pub(crate) struct Records {
     pub measurements: Measurements,
     pub efficiency: EfficiencyTracker,
+    pub handoffs: HandoffSender,
     pub reason_counts: FxHashMap<&'static str, u64>,
     pub acknowledged_revision: u64,
     pub loaded_offer_count: u64,
@@ -46,10 +47,11 @@ pub(crate) struct Records {
 }
 
 impl Records {
-    pub fn new() -> Self {
+    pub fn new(context: &Context) -> Self {
         Self {
             measurements: Measurements::default(),
             efficiency: EfficiencyTracker::new(),
+            handoffs: HandoffSender::new(&context.mailboxes),
             reason_counts: FxHashMap::default(),
             acknowledged_revision: 0,
             loaded_offer_count: 0,
@@ -65,6 +67,7 @@ impl Records {
 
 pub(crate) struct Recorder<'a> {
     pub context: &'a Context,
+    pub worker_index: usize,
     pub schedule: &'a Schedule,
     pub replica: &'a Replica,
     pub records: &'a mut Records,
@@ -254,12 +257,8 @@ impl Recorder<'_> {
             offer_versions: legs.iter().map(|leg| (leg.offer_id, leg.version)).collect(),
             leg_index: response.and_then(|response| response.leg_index).unwrap_or(0),
         };
-        match request.builder_index {
-            Some(builder_index) => {
-                self.context.mailboxes.send_handoff(builder_index, Handoff::Verdict(verdict))
-            }
-            None => self.records.efficiency.add_verdict(verdict, self.replica, &self.context.progress),
-        }
+        let builder_index = request.builder_index.unwrap_or(self.worker_index);
+        self.records.handoffs.send_verdict(&self.context.mailboxes, builder_index, verdict);
     }
 
     /// Measures `max_in_doubt_ms`. `resolved_at_us` is `None` if the request never got a final result.

@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 
+use folkring_book::store::prefetch_address;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -28,7 +29,7 @@ pub(crate) struct OfferEntry {
     pub remaining_lots: u32,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Location {
     /// A [`GoodsPair`], [`HOT_LIST`] or [`RETIRED_LIST`].
     list: u32,
@@ -40,7 +41,7 @@ const HOT_LIST: u32 = u32::MAX;
 const RETIRED_LIST: u32 = 2;
 
 /// The change that replaced an offer version.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Supersession {
     /// 0 if the change is too old to be remembered.
     pub revision: u64,
@@ -107,7 +108,7 @@ impl Replica {
             received_at_us: 0,
             vacated_ranks: Vec::new(),
             partition,
-            locations: ShardedMap::default(),
+            locations: ShardedMap::new(),
             lists: vec![Vec::new(); market.count_pairs()],
             hot_offers: vec![None; market.hot_rank_count() as usize],
             read_ranks: vec![Cell::new(0); market.hot_rank_count().div_ceil(64) as usize],
@@ -131,12 +132,45 @@ impl Replica {
         self.expire_recent_posts(batch.received_at_us.saturating_sub(self.recent_window_us));
     }
 
-    /// Reads the changed entries in two short loops, so that their cache misses overlap.
+    /// Follows the pointers of all changes one level at a time, so that their cache misses overlap.
     fn prefetch_entries(&self, changes: &[Change]) {
-        let mut locations = Vec::with_capacity(changes.len());
-        locations.extend(changes.iter().filter_map(|change| self.locations.get(change.offer_id)));
-        let entries = locations.into_iter().filter_map(|location| self.get_entry_at(location));
-        std::hint::black_box(entries.fold(0, |sum, entry| sum ^ entry.version));
+        changes.iter().for_each(|change| self.locations.prefetch_slot(change.offer_id));
+        let mut list_locations = Vec::with_capacity(changes.len());
+        for change in changes {
+            let location = self.locations.get(change.offer_id).or_else(|| {
+                let template = change.template?;
+                Some(match template.hot_rank {
+                    Some(rank) => Location { list: HOT_LIST, index: rank },
+                    None => Location { list: template.pair.0, index: u32::MAX },
+                })
+            });
+            match location {
+                Some(Location { list: HOT_LIST, index }) => {
+                    let entry = self.hot_offers.as_ptr().wrapping_add(index as usize);
+                    prefetch_address(entry);
+                    prefetch_address(entry.wrapping_add(1).wrapping_byte_sub(1));
+                    prefetch_address(self.read_ranks.as_ptr().wrapping_add(index as usize / 64));
+                }
+                Some(location) => {
+                    prefetch_address(&self.lists[location.list as usize]);
+                    list_locations.push(location);
+                }
+                None => {}
+            }
+        }
+        for location in &list_locations {
+            let entries = &self.lists[location.list as usize];
+            prefetch_address(entries.as_ptr().wrapping_add(entries.len().min(location.index as usize)));
+            prefetch_address(entries.as_ptr_range().end.wrapping_sub(1));
+        }
+        for location in &list_locations {
+            let entries = &self.lists[location.list as usize];
+            if let Some((entry, last)) = entries.get(location.index as usize).zip(entries.last()) {
+                self.supersessions.prefetch_slot(hash_offer_version(entry.offer_id, entry.version));
+                // The last entry replaces one that closes.
+                self.locations.prefetch_slot(last.offer_id);
+            }
+        }
     }
 
     pub fn expire_recent_posts(&mut self, before_us: u64) {
@@ -276,12 +310,20 @@ impl Replica {
         self.estimated_offer_count
     }
 
+    /// Makes [`Self::find_supersession`] faster.
+    pub fn prefetch_supersession(&self, offer_id: u64, version: u64) {
+        let key = hash_offer_version(offer_id, version);
+        self.supersessions.prefetch_slot(key);
+        self.supersessions.prefetch_previous_slot(key);
+    }
+
     /// Returns the change that replaced a version which this replica once held, if any.
     pub fn find_supersession(&self, offer_id: u64, version: u64) -> Option<Supersession> {
-        self.supersessions.get(hash_offer_version(offer_id, version)).or_else(|| {
+        let key = hash_offer_version(offer_id, version);
+        self.supersessions.get(key).or_else(|| {
             let is_superseded = self.get_entry(offer_id).is_none_or(|entry| entry.version != version);
             is_superseded
-                .then(|| Supersession { revision: 0, received_at_us: self.supersessions.get_horizon_us() })
+                .then(|| Supersession { revision: 0, received_at_us: self.supersessions.get_horizon_us(key) })
         })
     }
 }

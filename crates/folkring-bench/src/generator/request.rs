@@ -6,7 +6,7 @@ use crate::measurements::Series;
 use crate::system::Sender;
 
 /// The properties of a proposal by which clear efficiency is sliced.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ProposalAttributes {
     pub class_index: u8,
     pub is_valid: bool,

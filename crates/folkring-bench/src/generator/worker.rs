@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context as _, Result, bail};
+use folkring_checker::event::Outcome;
 
 use super::Context;
 use super::bulk::BulkChange;
 use super::dispatcher::{Dispatcher, Observer};
 use super::efficiency::EfficiencyTracker;
 use super::fleets::Fleets;
-use super::handoff::Handoff;
+use super::handoff::HandoffBatch;
 use super::loader::Loader;
 use super::recorder::{Recorder, Records};
 use super::replica::{ChangeBatch, Replica, WorkerPartition};
@@ -39,7 +40,7 @@ pub(crate) struct Worker {
     responses: ResponseSender,
     /// Empty between steps.
     response_buffer: TimedResponses,
-    handoff_buffer: Vec<Handoff>,
+    handoff_buffer: HandoffBatch,
     records: Records,
     loader: Option<Loader>,
     sources: Option<RequestSources>,
@@ -70,8 +71,8 @@ impl Worker {
             dispatcher: Dispatcher::new(Arc::clone(&context), index, link, history),
             responses,
             response_buffer: Vec::new(),
-            handoff_buffer: Vec::new(),
-            records: Records::new(),
+            handoff_buffer: HandoffBatch::default(),
+            records: Records::new(&context),
             loader: None,
             sources: None,
             generated_until_us: 0,
@@ -134,11 +135,17 @@ impl Worker {
     pub fn send_requests(&mut self) -> bool {
         self.generate_requests(self.context.clock.get_time_us());
         let Self { context, schedule, replica, records, dispatcher, .. } = self;
-        let mut recorder = Recorder { context, schedule, replica, records };
+        let mut recorder = Recorder { context, worker_index: self.index, schedule, replica, records };
         let has_sent = dispatcher.send_due_requests(context.clock.get_time_us(), &mut recorder);
         // These proposals are due one snapshot age later, so they must not delay the others.
         if let Some(sources) = &mut self.sources {
-            sources.fleets.build_proposals(self.generated_until_us, replica, dispatcher);
+            sources.fleets.build_proposals(
+                self.generated_until_us,
+                replica,
+                dispatcher,
+                &mut records.handoffs,
+            );
+            records.handoffs.flush_batches(&context.mailboxes, self.generated_until_us);
             self.receive_handoffs();
         }
         has_sent
@@ -148,8 +155,13 @@ impl Worker {
     pub fn handle_responses(&mut self) -> Result<()> {
         let Self { context, schedule, replica, records, dispatcher, .. } = self;
         let started_at_us = context.clock.get_time_us();
-        let mut recorder = Recorder { context, schedule, replica, records };
+        let mut recorder = Recorder { context, worker_index: self.index, schedule, replica, records };
         self.responses.take_responses(&mut self.response_buffer);
+        for (_, response) in &self.response_buffer {
+            if let Outcome::Committed(commit) = &response.outcome {
+                context.progress.prefetch_submit_time(commit.revision);
+            }
+        }
         for (received_at_us, response) in self.response_buffer.drain(..) {
             dispatcher.handle_response(response, received_at_us, &mut recorder);
         }
@@ -171,18 +183,14 @@ impl Worker {
 
     fn receive_handoffs(&mut self) {
         self.context.mailboxes.take_handoffs(self.index, &mut self.handoff_buffer);
-        for handoff in self.handoff_buffer.drain(..) {
-            match (handoff, &mut self.sources) {
-                (Handoff::Proposal(proposal), Some(sources)) => {
-                    sources.fleets.schedule_proposal(proposal, &mut self.dispatcher)
-                }
-                (Handoff::Proposal(_), None) => {}
-                (Handoff::Verdict(verdict), _) => {
-                    self.records.efficiency.add_verdict(verdict, &self.replica, &self.context.progress)
-                }
-                (Handoff::Attempt(attempt), _) => self.dispatcher.write_attempt(&attempt),
+        let HandoffBatch { proposals, verdicts, attempts } = &mut self.handoff_buffer;
+        proposals.drain_proposals(|proposal, legs| {
+            if let Some(sources) = &mut self.sources {
+                sources.fleets.calendar.push_proposal(proposal, legs);
             }
-        }
+        });
+        self.records.efficiency.add_verdicts(verdicts, &self.replica, &self.context.progress);
+        attempts.drain(..).for_each(|attempt| self.dispatcher.write_attempt(&attempt));
     }
 
     fn generate_requests(&mut self, now_us: u64) {
@@ -223,13 +231,14 @@ impl Worker {
         if let Some(sources) = self.sources.take() {
             records.measurements[Counter::UnbuiltProposals] += sources.fleets.unbuilt_count;
         }
-        let mut recorder = Recorder { context, schedule, replica, records };
+        let mut recorder = Recorder { context, worker_index: self.index, schedule, replica, records };
         for request in self.dispatcher.abandon_requests(now_us) {
             if !request.has_failed {
                 recorder.handle_failure(&request, now_us);
             }
             recorder.record_resolution(&request, None);
         }
+        records.handoffs.flush_batches(&context.mailboxes, u64::MAX);
     }
 
     /// The replica must hold every change of the run, and every handoff must have arrived. The tracker holds the
