@@ -1,5 +1,6 @@
 //! `folkring bench`
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -61,7 +62,24 @@ pub struct Arguments {
     width: WidthOptions,
 }
 
+/// The generator reads gigabytes at random, so huge pages save a tenth of its workers' time. The allocator reads this
+/// option only when a process starts. The servers of a temporary cluster must not inherit it, because it costs memory.
+fn restart_with_huge_pages() {
+    const OPTION_NAME: &str = "MIMALLOC_ALLOW_THP";
+    if std::env::var_os(OPTION_NAME).is_some() {
+        // SAFETY: the process has no other thread yet.
+        unsafe { std::env::remove_var(OPTION_NAME) };
+    } else if let Ok(executable) = std::env::current_exe() {
+        // After a failure, this process continues without huge pages.
+        let _ = std::process::Command::new(executable)
+            .args(std::env::args_os().skip(1))
+            .env(OPTION_NAME, "2")
+            .exec();
+    }
+}
+
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
+    restart_with_huge_pages();
     let workload = Workload::load(&arguments.workload, &arguments.overrides)?;
     let Arguments { find_max_scale, machines, shards, ref settings, .. } = arguments;
     anyhow::ensure!(
