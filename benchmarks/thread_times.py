@@ -1,7 +1,7 @@
 """Run `folkring bench` on a local cluster, and print where each kind of thread spends the measured time.
 
-For each kind, it gives the cores used, the share of those in the kernel, the cores' worth of waiting for a core,
-and the thousands of time slices per second. It covers all processes of the given binary, and needs Linux.
+For each kind, it gives the cores used, their share in the kernel, the mean number of threads that wait for a
+core, and the thousands of time slices per second. It covers all processes of the binary, and needs Linux.
 """
 
 import argparse

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use folkring_checker::event::{Attempt, Edit, Operation, Outcome, RequestKey, Terms};
 use rand::RngExt;
-use slab::Slab;
 
 use super::Context;
 use super::deferred::DeferredQueue;
 use super::handoff::Handoff;
 use super::proposal_list::ScheduledProposal;
 use super::request::{PendingRequest, Purpose, RequestHandle};
+use super::request_store::RequestStore;
 use super::timers::TimerQueue;
 use crate::clock::ms_to_us;
 use crate::history_file::History;
@@ -58,16 +58,15 @@ pub(crate) struct Dispatcher {
     worker_index: usize,
     link: Box<dyn Link>,
     history: Option<History>,
-    /// Each request with the serial number of its handle.
-    requests: Slab<(u32, PendingRequest)>,
-    next_serial_number: u32,
+    requests: RequestStore,
     timers: TimerQueue<RequestHandle>,
     duplicates: DeferredQueue<WaitingDuplicate>,
-    due_requests: Vec<RequestHandle>,
+    /// Each with its scheduled time, unless it is a retry.
+    due_requests: Vec<(RequestHandle, Option<u64>)>,
     /// Due retries that wait until `resolving` has fewer than `MAX_RESOLVING_COUNT` requests.
     unresolved: VecDeque<RequestHandle>,
-    /// Serial numbers, from the attempt until its verdict or the end of its backoff.
-    resolving: BTreeSet<u32>,
+    /// From the attempt until its verdict or the end of its backoff.
+    resolving: BTreeSet<RequestHandle>,
     /// Attempts by `tag - first_tag`, which is also the order of their timeouts.
     attempts: VecDeque<Option<OpenAttempt>>,
     first_tag: u64,
@@ -94,8 +93,7 @@ impl Dispatcher {
             worker_index,
             link,
             history,
-            requests: Slab::new(),
-            next_serial_number: 0,
+            requests: RequestStore::default(),
             timers: TimerQueue::new(),
             duplicates: DeferredQueue::new(),
             due_requests: Vec::new(),
@@ -119,7 +117,7 @@ impl Dispatcher {
     }
 
     pub fn count_requests(&self) -> usize {
-        self.requests.len()
+        self.requests.count_requests()
     }
 
     /// Stores a trader's request that will be released at about `time_us`.
@@ -139,7 +137,7 @@ impl Dispatcher {
     pub fn create_proposal(&mut self, proposal: ScheduledProposal, operation: Operation) -> RequestHandle {
         let (sender, purpose) = (Sender::Fleet(proposal.fleet_index), Purpose::Proposal(proposal.attributes));
         let handle = self.create_request_of(sender, operation, purpose, proposal.submit_us);
-        self.get_request(handle).builder_index =
+        self.requests[handle].builder_index =
             Some(proposal.builder_index as usize).filter(|&index| index != self.worker_index);
         if let Some((operation, delay_us)) = proposal.duplicate.map(|duplicate| *duplicate) {
             self.add_duplicate(handle, delay_us).operation = operation;
@@ -155,7 +153,7 @@ impl Dispatcher {
         time_us: u64,
     ) -> RequestHandle {
         let id = uuid::Builder::from_unix_timestamp_millis(time_us / 1000, &self.id_random.random());
-        self.insert_request(PendingRequest {
+        self.requests.insert_request(PendingRequest {
             id: id.into_uuid().as_u128(),
             operation,
             sender,
@@ -170,25 +168,11 @@ impl Dispatcher {
         })
     }
 
-    fn insert_request(&mut self, request: PendingRequest) -> RequestHandle {
-        self.next_serial_number = self.next_serial_number.wrapping_add(1);
-        let serial_number = self.next_serial_number;
-        RequestHandle { index: self.requests.insert((serial_number, request)) as u32, serial_number }
-    }
-
-    fn is_pending(&self, handle: RequestHandle) -> bool {
-        self.requests.get(handle.index as usize).is_some_and(|entry| entry.0 == handle.serial_number)
-    }
-
-    fn get_request(&mut self, handle: RequestHandle) -> &mut PendingRequest {
-        &mut self.requests[handle.index as usize].1
-    }
-
     fn add_duplicate(&mut self, original: RequestHandle, delay_us: u64) -> &mut PendingRequest {
-        let request = PendingRequest { purpose: Purpose::Duplicate, ..self.get_request(original).clone() };
-        let duplicate = self.insert_request(request);
-        self.get_request(original).duplicate = Some((duplicate, delay_us));
-        self.get_request(duplicate)
+        let request = PendingRequest { purpose: Purpose::Duplicate, ..self.requests[original].clone() };
+        let duplicate = self.requests.insert_request(request);
+        self.requests[original].duplicate = Some((duplicate, delay_us));
+        &mut self.requests[duplicate]
     }
 
     /// Returns a delay with probability `duplicate_share`.
@@ -201,7 +185,7 @@ impl Dispatcher {
 
     /// Adds a duplicate with probability `duplicate_share`.
     pub fn draw_duplicate(&mut self, original: RequestHandle) {
-        let scheduled_us = self.get_request(original).scheduled_us;
+        let scheduled_us = self.requests[original].scheduled_us;
         if let Some(delay_us) = self.draw_duplicate_delay_us(scheduled_us) {
             self.add_duplicate(original, delay_us);
         }
@@ -212,7 +196,7 @@ impl Dispatcher {
         while let Some(duplicate) = self.duplicates.pop_due(now_us)? {
             let handle =
                 self.create_request_of(duplicate.sender, duplicate.operation, Purpose::Duplicate, now_us);
-            let request = self.get_request(handle);
+            let request = &mut self.requests[handle];
             (request.id, request.builder_index) = (duplicate.id, duplicate.builder_index);
             self.release_request(handle, now_us);
         }
@@ -221,25 +205,29 @@ impl Dispatcher {
 
     /// Makes a request due. Its latency is measured from `scheduled_us`, which must not be in the future.
     pub fn release_request(&mut self, handle: RequestHandle, scheduled_us: u64) {
-        self.get_request(handle).scheduled_us = scheduled_us;
-        self.due_requests.push(handle);
+        self.requests.prefetch_request(handle);
+        self.due_requests.push((handle, Some(scheduled_us)));
     }
 
     fn release_retries(&mut self, now_us: u64) {
         while let Some((_, handle)) = self.timers.pop_due(now_us) {
-            self.resolving.remove(&handle.serial_number);
-            let is_limited = self.is_pending(handle) && {
-                let request = self.get_request(handle);
+            self.resolving.remove(&handle);
+            let is_limited = self.requests.is_pending(handle) && {
+                let request = &self.requests[handle];
                 request.is_in_doubt && (request.has_failed || matches!(request.purpose, Purpose::Load))
             };
-            if is_limited { self.unresolved.push_back(handle) } else { self.due_requests.push(handle) }
+            if is_limited {
+                self.unresolved.push_back(handle)
+            } else {
+                self.due_requests.push((handle, None))
+            }
         }
         while self.resolving.len() < MAX_RESOLVING_COUNT
             && let Some(handle) = self.unresolved.pop_front()
         {
-            if self.is_pending(handle) {
-                self.resolving.insert(handle.serial_number);
-                self.due_requests.push(handle);
+            if self.requests.is_pending(handle) {
+                self.resolving.insert(handle);
+                self.due_requests.push((handle, None));
             }
         }
     }
@@ -249,11 +237,12 @@ impl Dispatcher {
         self.release_retries(now_us);
         let mut handles = std::mem::take(&mut self.due_requests);
         // A late response may have ended a request that waits for its retry.
-        handles.retain(|&handle| self.is_pending(handle));
+        handles.retain(|&(handle, _)| self.requests.is_pending(handle));
         let first_tag = self.first_tag + self.attempts.len() as u64;
-        for &handle in &handles {
+        for &(handle, scheduled_us) in &handles {
             self.attempts.push_back(Some(OpenAttempt { handle, sent_at_us: now_us }));
-            let request = &mut self.requests[handle.index as usize].1;
+            let request = &mut self.requests[handle];
+            request.scheduled_us = scheduled_us.unwrap_or(request.scheduled_us);
             if request.attempt_count == 0 {
                 request.first_sent_us = now_us;
             }
@@ -264,14 +253,14 @@ impl Dispatcher {
             }
             if let Some((duplicate, delay_us)) = request.duplicate.take() {
                 let PendingRequest { id, operation, sender, builder_index, .. } =
-                    self.requests.remove(duplicate.index as usize).1;
+                    self.requests.remove_request(duplicate);
                 self.duplicates
                     .push(now_us + delay_us, WaitingDuplicate { id, operation, sender, builder_index });
             }
         }
-        let requests = handles.iter().zip(first_tag..).map(|(handle, tag)| {
+        let requests = handles.iter().zip(first_tag..).map(|(&(handle, _), tag)| {
             let PendingRequest { id, sender, ref operation, purpose, attempt_count, .. } =
-                self.requests[handle.index as usize].1;
+                self.requests[handle];
             // The attempts under one id alternate between two servers.
             let avoids_usual_server = self.context.workload.retries.switch_endpoint
                 && (attempt_count.is_multiple_of(2) || matches!(purpose, Purpose::Duplicate));
@@ -281,7 +270,10 @@ impl Dispatcher {
             .collect::<Vec<_>>()
             .chunks(self.max_batch_size)
             .for_each(|batch| self.link.submit_batch(batch));
-        !handles.is_empty()
+        let has_sent = !handles.is_empty();
+        handles.clear();
+        self.due_requests = handles;
+        has_sent
     }
 
     pub fn expire_attempts(&mut self, now_us: u64, observer: &mut impl Observer) {
@@ -308,6 +300,16 @@ impl Dispatcher {
         }
     }
 
+    /// Makes [`Self::handle_response`] faster for `response`.
+    pub fn prefetch_request(&self, response: &Response) {
+        if let Some(Some(attempt)) = self.attempts.get(response.tag.wrapping_sub(self.first_tag) as usize) {
+            self.requests.prefetch_request(attempt.handle);
+        }
+        if let Outcome::Committed(commit) = &response.outcome {
+            self.context.progress.prefetch_submit_time(commit.revision);
+        }
+    }
+
     pub fn handle_response(&mut self, response: Response, now_us: u64, observer: &mut impl Observer) {
         let attempt = match response.tag.checked_sub(self.first_tag) {
             Some(index) => self.attempts.get_mut(index as usize).and_then(Option::take),
@@ -327,21 +329,22 @@ impl Dispatcher {
         observer: &mut impl Observer,
     ) {
         // Another attempt of the request may have delivered its final result.
-        if !self.is_pending(attempt.handle) {
+        if !self.requests.is_pending(attempt.handle) {
             return;
         }
         let is_retried = if is_final(&response) {
-            observer.handle_verdict(self.get_request(attempt.handle), &response, now_us);
+            observer.handle_verdict(&self.requests[attempt.handle], &response, now_us);
             false
         } else {
             observer.handle_failed_attempt(&response, now_us);
             self.schedule_retry(attempt.handle, &response, now_us, observer)
         };
         if !is_retried {
-            self.resolving.remove(&attempt.handle.serial_number);
+            self.resolving.remove(&attempt.handle);
         }
-        let index = attempt.handle.index as usize;
-        let request = if is_retried { self.requests[index].1.clone() } else { self.requests.remove(index).1 };
+        let handle = attempt.handle;
+        let request =
+            if is_retried { self.requests[handle].clone() } else { self.requests.remove_request(handle) };
         self.record_attempt(request, attempt.sent_at_us, response.outcome, now_us);
     }
 
@@ -353,7 +356,7 @@ impl Dispatcher {
         observer: &mut impl Observer,
     ) -> bool {
         let retries = &self.context.workload.retries;
-        let request = &mut self.requests[handle.index as usize].1;
+        let request = &mut self.requests[handle];
         request.is_in_doubt |= response.outcome == Outcome::Unknown;
         let is_expired = response.reason == "ID_EXPIRED";
         let mut backoff_us = ms_to_us(retries.backoff_ms) << (request.attempt_count - 1).min(16);
@@ -392,14 +395,14 @@ impl Dispatcher {
     }
 
     /// Ends the run. Records the open attempts as unknown and returns the requests without a final result.
-    pub fn abandon_requests(&mut self, now_us: u64) -> impl Iterator<Item = PendingRequest> {
+    pub fn abandon_requests(&mut self, now_us: u64) -> Vec<PendingRequest> {
         for attempt in std::mem::take(&mut self.attempts).into_iter().flatten() {
-            if self.is_pending(attempt.handle) {
-                let request = self.get_request(attempt.handle).clone();
+            if self.requests.is_pending(attempt.handle) {
+                let request = self.requests[attempt.handle].clone();
                 self.record_attempt(request, attempt.sent_at_us, Outcome::Unknown, now_us);
             }
         }
-        self.requests.drain().map(|entry| entry.1)
+        self.requests.remove_all()
     }
 }
 

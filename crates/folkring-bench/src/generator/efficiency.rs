@@ -29,6 +29,10 @@ const SETTLE_TIME_US: u64 = 1_000_000;
 /// Of several proposals on one offer version only one could have cleared, so only the first counts as missed.
 const MISSED_VERSION_RETENTION_US: u64 = 15_000_000;
 
+/// Candidates are counted this often, so that they share the cache misses of the tables.
+const COUNTING_INTERVAL_US: u64 = 10_000;
+const MAX_CANDIDATES_PER_STEP: usize = 256;
+
 /// The result of a valid proposal.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Verdict {
@@ -73,6 +77,7 @@ pub(crate) struct EfficiencyTracker {
     target_time_us: u64,
     /// The replica holds every change that was acknowledged before this time.
     complete_until_us: u64,
+    next_counting_us: u64,
 }
 
 impl EfficiencyTracker {
@@ -88,6 +93,7 @@ impl EfficiencyTracker {
             target_revision: 0,
             target_time_us: 0,
             complete_until_us: 0,
+            next_counting_us: 0,
         }
     }
 
@@ -125,10 +131,20 @@ impl EfficiencyTracker {
             self.target_revision = progress.get_acknowledged_revision();
         }
         // A bounded step keeps the worker on schedule when the feed catches up after an outage.
-        self.count_candidates(self.complete_until_us, 256, schedule, replica, progress);
+        if now_us >= self.next_counting_us
+            && self.count_candidates(
+                self.complete_until_us,
+                MAX_CANDIDATES_PER_STEP,
+                schedule,
+                replica,
+                progress,
+            )
+        {
+            self.next_counting_us = now_us + COUNTING_INTERVAL_US;
+        }
     }
 
-    /// Counts up to `limit` candidates that are due at `time_us`.
+    /// Counts up to `limit` candidates that are due at `time_us`. Returns whether those were fewer.
     pub fn count_candidates(
         &mut self,
         time_us: u64,
@@ -136,9 +152,9 @@ impl EfficiencyTracker {
         schedule: &Schedule,
         replica: &Replica,
         progress: &Progress,
-    ) {
+    ) -> bool {
         for _ in 0..limit {
-            let Some((due_us, index)) = self.timers.pop_due(time_us) else { break };
+            let Some((due_us, index)) = self.timers.pop_due(time_us) else { return true };
             let candidate = self.candidates.remove(index);
             let verdict = &candidate.verdict;
             let Some(unknown_revisions) = find_unknown_revisions(verdict, replica, progress) else {
@@ -162,6 +178,7 @@ impl EfficiencyTracker {
                 self.count_candidate(&candidate, false, schedule);
             }
         }
+        false
     }
 
     /// The revisions whose submit times [`Self::count_deferred_candidates`] needs.

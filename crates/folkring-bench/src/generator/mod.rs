@@ -24,6 +24,7 @@ mod proposal_list;
 mod recorder;
 mod replica;
 mod request;
+mod request_store;
 mod sharded_map;
 mod submit_times;
 mod timers;

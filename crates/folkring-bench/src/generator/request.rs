@@ -58,5 +58,5 @@ pub(crate) struct PendingRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RequestHandle {
     pub index: u32,
-    pub serial_number: u32,
+    pub generation: u32,
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context as _, Result, bail};
-use folkring_checker::event::Outcome;
 
 use super::Context;
 use super::bulk::BulkChange;
@@ -157,11 +156,7 @@ impl Worker {
         let started_at_us = context.clock.get_time_us();
         let mut recorder = Recorder { context, worker_index: self.index, schedule, replica, records };
         self.responses.take_responses(&mut self.response_buffer);
-        for (_, response) in &self.response_buffer {
-            if let Outcome::Committed(commit) = &response.outcome {
-                context.progress.prefetch_submit_time(commit.revision);
-            }
-        }
+        self.response_buffer.iter().for_each(|(_, response)| dispatcher.prefetch_request(response));
         for (received_at_us, response) in self.response_buffer.drain(..) {
             dispatcher.handle_response(response, received_at_us, &mut recorder);
         }
