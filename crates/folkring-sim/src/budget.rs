@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, fmt, sync::Arc};
 use folkring_book::{Edit, MemberId, Offer, OfferChange, OfferId, Operation, StateEdit};
 use folkring_topology::TopologyOptions;
 use folkring_wire::map::Load;
-use folkring_wire::{MachineId, Role, Settings, ShardId};
+use folkring_wire::{MachineId, Role, Settings};
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{CrashKind, MILLISECOND, Microseconds, SECOND, Simulation, SimulationConfig, Workload};
@@ -16,21 +16,23 @@ use crate::{CrashKind, MILLISECOND, Microseconds, SECOND, Simulation, Simulation
 /// At scale 1: 25,000 trader writes, 6,000 new loops and 9,000 stale proposals that pass the filter.
 const REQUESTS_PER_MILLISECOND: f64 = 40.0;
 
-/// The highest value of any machine with one role. Rates count both directions.
+/// The highest value of any machine with one job. Rates count both directions.
 #[derive(Clone, Debug, Default)]
 pub struct MachineLoad {
     pub machine_count: usize,
     pub messages_per_second: u64,
     /// The parts of `messages_per_second`, largest first.
     pub message_rates: Vec<(u64, Arc<str>)>,
+    /// With TCP's acknowledgements.
+    pub packets_per_second: u64,
     pub bytes_per_second: u64,
     pub peer_count: usize,
 }
 
 #[derive(Debug)]
 pub struct TrafficReport {
-    /// Storage machines are listed under `Role::Shard(ShardId(0))`.
-    pub loads: BTreeMap<Role, MachineLoad>,
+    /// By job.
+    pub loads: BTreeMap<&'static str, MachineLoad>,
     pub transactions_per_second: u64,
     /// Of the requests that got their result during the measurement, in ascending order.
     pub latencies: Vec<Microseconds>,
@@ -67,6 +69,13 @@ impl BudgetRun {
             counts_traffic: true,
             ..SimulationConfig::new(0, machine_count, 1)
         }
+    }
+
+    /// The cluster has the layout that `cluster init` derives for `planned_scale`.
+    pub fn build_planned_config(machine_count: usize, planned_scale: u64) -> SimulationConfig {
+        let mut topology = TopologyOptions::default();
+        topology.plan.load = Load::from_scale(planned_scale);
+        SimulationConfig { topology, ..Self::build_config(machine_count) }
     }
 
     pub fn from_simulation(simulation: Simulation, scale: f64) -> Self {
@@ -106,15 +115,21 @@ impl BudgetRun {
         self.submit_requests(duration);
         let cluster = &self.simulation.cluster;
         let convert_to_rate = |count: u64| count * SECOND / duration;
-        // A storage machine's shards have higher node ids than its relay.
-        let machine_roles: BTreeMap<MachineId, Role> =
-            cluster.hosts.values().map(|host| (host.machine_id, host.role)).collect();
-        let mut loads: BTreeMap<Role, MachineLoad> = BTreeMap::new();
+        let leader = cluster.find_leader();
+        let describe_job = |node_id, role| match role {
+            Role::Sequencer if leader == Some(node_id) => "leader",
+            Role::Sequencer => "follower",
+            Role::Shard(_) => "storage",
+            _ if cluster.map.nodes.contains_key(&node_id) => cluster.map.describe_job(node_id),
+            _ => role.as_str(),
+        };
+        // A storage machine's shards have higher node ids than its machine log.
+        let machine_jobs: BTreeMap<MachineId, &str> = (cluster.hosts.iter())
+            .map(|(&node_id, host)| (host.machine_id, describe_job(node_id, host.role)))
+            .collect();
+        let mut loads: BTreeMap<&str, MachineLoad> = BTreeMap::new();
         for (machine_id, traffic) in &cluster.network.traffic {
-            let role = machine_roles[machine_id];
-            let load = loads
-                .entry(if matches!(role, Role::Shard(_)) { Role::Shard(ShardId(0)) } else { role })
-                .or_default();
+            let load = loads.entry(machine_jobs[machine_id]).or_default();
             load.machine_count += 1;
             let messages_per_second = convert_to_rate(traffic.message_counts.values().sum());
             if messages_per_second > load.messages_per_second {
@@ -126,6 +141,8 @@ impl BudgetRun {
                     .collect();
                 load.message_rates.sort_by(|left, right| right.cmp(left));
             }
+            load.packets_per_second =
+                load.packets_per_second.max(convert_to_rate(traffic.estimate_packet_count()));
             load.bytes_per_second = load.bytes_per_second.max(convert_to_rate(traffic.byte_count));
             load.peer_count = load.peer_count.max(traffic.peers.len());
         }
@@ -219,25 +236,18 @@ impl fmt::Display for TrafficReport {
         let rate = self.transactions_per_second;
         writeln!(
             formatter,
-            "{rate} transactions/s, p50 {p50} ms, p99 {p99} ms; the busiest machine of each role:"
+            "{rate} transactions/s, p50 {p50} ms, p99 {p99} ms; the busiest machine of each job:"
         )?;
-        writeln!(formatter, "role                 machines  messages/s    MB/s  peers  most frequent")?;
-        for (
-            role,
-            MachineLoad { machine_count, messages_per_second, message_rates, bytes_per_second, peer_count },
-        ) in &self.loads
-        {
-            let name = match role {
-                Role::Relay(tier) => format!("relay ({tier:?})"),
-                Role::MachineLog => "machine log".to_owned(),
-                role => role.as_str().to_owned(),
-            };
-            let megabytes = *bytes_per_second as f64 / 1e6;
+        writeln!(formatter, "job            machines  messages/s  packets/s    MB/s  peers  most frequent")?;
+        for (job, load) in &self.loads {
+            let MachineLoad { machine_count, messages_per_second, packets_per_second, peer_count, .. } = load;
+            let megabytes = load.bytes_per_second as f64 / 1e6;
             let rates: String =
-                message_rates.iter().take(6).map(|(rate, name)| format!(" {name} {rate}")).collect();
+                load.message_rates.iter().take(6).map(|(rate, name)| format!(" {name} {rate}")).collect();
             writeln!(
                 formatter,
-                "{name:20} {machine_count:8} {messages_per_second:11} {megabytes:7.1} {peer_count:6} {rates}"
+                "{job:14} {machine_count:8} {messages_per_second:11} {packets_per_second:10} {megabytes:7.1} \
+                 {peer_count:6} {rates}"
             )?;
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, num::NonZero, process::ExitCode, time::Instant}
 use clap::{Parser, Subcommand};
 use folkring_sim::{
     BudgetRun, FailoverOptions, FailureSignal, FaultKind, LayoutKind, MILLISECOND, RunOptions, SECOND,
-    SeedFailure, Simulation, SimulationConfig, Summary, measure_failover, run_seed, run_seeds,
+    SeedFailure, Simulation, Summary, measure_failover, run_seed, run_seeds,
 };
 
 /// Runs the cluster in a deterministic simulation with random faults.
@@ -53,6 +53,12 @@ enum Command {
         scale: f64,
         #[arg(long, default_value_t = 0)]
         seed: u64,
+        /// Uses the layout that is derived for this scale, instead of an inline one.
+        #[arg(long)]
+        planned_scale: Option<u64>,
+        /// The length of a tick. The default is 10, or 14 from 300 machines on.
+        #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100))]
+        tick_ms: Option<u64>,
     },
     /// Prints the time of each stage of the recovery from the same failures.
     Failover {
@@ -124,8 +130,13 @@ fn main() -> ExitCode {
             print_failovers(FailoverOptions { machine_count, scale, signal, connection_delay }, seed_count);
             ExitCode::SUCCESS
         }
-        Command::Budget { scale, seed } => {
-            let config = SimulationConfig { seed, ..BudgetRun::build_config(machine_count) };
+        Command::Budget { scale, seed, planned_scale, tick_ms } => {
+            let mut config = match planned_scale {
+                Some(planned_scale) => BudgetRun::build_planned_config(machine_count, planned_scale),
+                None => BudgetRun::build_config(machine_count),
+            };
+            config.seed = seed;
+            tick_ms.inspect(|tick_ms| config.settings.batch_interval_us = tick_ms * MILLISECOND);
             let mut run = BudgetRun::from_simulation(Simulation::new(config), scale);
             println!("steady state: {}", run.measure_traffic(SECOND));
             run.crash_machines();

@@ -47,7 +47,15 @@ pub struct Traffic {
     /// By the variant of the first message.
     pub message_counts: BTreeMap<Arc<str>, u64>,
     pub byte_count: u64,
-    pub peers: BTreeSet<MachineId>,
+    /// The messages to and from each peer.
+    pub peers: BTreeMap<MachineId, [u64; 2]>,
+}
+
+impl Traffic {
+    /// TCP acknowledges nearly every message, with a packet of its own unless one travels in the other direction.
+    pub fn estimate_packet_count(&self) -> u64 {
+        self.peers.values().map(|[sent_count, received_count]| 2 * sent_count.max(received_count)).sum()
+    }
 }
 
 /// The network interface of a machine with a bandwidth limit.
@@ -275,11 +283,11 @@ impl Network {
             .variant_names
             .entry(bytes[0])
             .or_insert_with(|| format!("{message:?}").split([' ', '(']).next().unwrap_or_default().into());
-        for (machine_id, peer) in [(sender, recipient), (recipient, sender)] {
+        for (machine_id, peer, direction) in [(sender, recipient, 0), (recipient, sender, 1)] {
             let traffic = self.traffic.entry(machine_id).or_default();
             *traffic.message_counts.entry(name.clone()).or_default() += u64::from(is_new_write);
             traffic.byte_count += bytes.len() as u64;
-            traffic.peers.insert(peer);
+            traffic.peers.entry(peer).or_default()[direction] += u64::from(is_new_write);
         }
     }
 }

@@ -124,7 +124,7 @@ fn leader_of_three_proxies_and_two_groups_has_19_messages_per_tick() {
         run.measure_traffic(SECOND);
         let report = run.measure_traffic(SECOND);
         println!("{report}");
-        report.loads[&Role::Sequencer].messages_per_second
+        report.loads["leader"].messages_per_second
     });
     // The difference of 100 ticks per second excludes the periodic messages.
     assert!(fast_rate - slow_rate <= 1_900, "the rates are {slow_rate} and {fast_rate}");
