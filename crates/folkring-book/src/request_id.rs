@@ -26,6 +26,17 @@ impl RequestId {
     /// See [`WriteRequest::has_shared_id`].
     pub const SHARED_PREFIX: &str = "folkring-shared:";
 
+    #[inline]
+    pub fn from_uuid_bytes(bytes: [u8; 16]) -> Self {
+        Self(Representation::Uuid(bytes))
+    }
+
+    /// `None` for a text.
+    #[inline]
+    pub fn as_uuid_bytes(&self) -> Option<&[u8; 16]> {
+        if let Representation::Uuid(bytes) = &self.0 { Some(bytes) } else { None }
+    }
+
     /// The length of the string form.
     pub fn byte_count(&self) -> usize {
         match &self.0 {

@@ -25,4 +25,6 @@ pub use self::candidate::{
 pub use self::extraction::extract_keys;
 pub use self::keys::{KeyReader, KeyedCandidate, ShortCandidate};
 pub use self::outcomes::{Decision, Exception, OutcomeWriter};
-pub use self::resolution::{Patch, Resolution, Verdict, append_transactions, resolve_verdicts};
+pub use self::resolution::{
+    Patch, Resolution, Verdict, append_transactions, resolve_verdicts, resolve_verdicts_at,
+};

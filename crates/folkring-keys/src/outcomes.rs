@@ -141,12 +141,17 @@ impl<'a> OutcomeReader<'a> {
         self.usual_count == 0
     }
 
+    /// Passes the next candidate if it has committed against its validated states.
+    #[inline(always)]
+    pub fn try_skip_usual_commit(&mut self) -> bool {
+        self.usual_count.checked_sub(1).map(|count| self.usual_count = count).is_some()
+    }
+
     /// Applies the next candidate's updates to its `offers`. Returns `None` if it has committed against its validated states,
     /// and otherwise the decision with the inherited terms.
     #[inline(always)]
     pub fn take_exception(&mut self, offers: &mut [ResolvedOffer]) -> Option<(Decision, PartialTerms<'a>)> {
-        if self.usual_count > 0 {
-            self.usual_count -= 1;
+        if self.try_skip_usual_commit() {
             return None;
         }
         let (reader, base) = (&mut self.values, self.base);

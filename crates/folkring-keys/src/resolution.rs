@@ -7,7 +7,7 @@ use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::{OfferState, Refusal, Rejection, Revision, StateOperation, UnixMillis};
 use folkring_wire::batch::{Detail, LoggedTerms, TransactionWriter};
 use folkring_wire::certification::{
-    CandidateHeader, CandidateKind, CandidateOffer, CandidateReader, EncodedTerms,
+    CandidateCursor, CandidateHeader, CandidateKind, CandidateOffer, CandidateReader, EncodedTerms,
 };
 use folkring_wire::codec::encode_value;
 use folkring_wire::map::ExpiryTimes;
@@ -249,4 +249,24 @@ pub fn resolve_verdicts<'a>(
 ) -> impl Iterator<Item = Verdict<'a>> {
     let mut resolver = Resolver::new(candidates, outcomes);
     std::iter::from_fn(move || resolver.resolve_next(false, |next| next.build_verdict()))
+}
+
+/// Like [`resolve_verdicts`], but it decodes only the candidates that need it. `cursors` has one element per candidate.
+#[inline]
+pub fn resolve_verdicts_at<'a>(
+    candidates: &'a [u8],
+    cursors: &[CandidateCursor],
+    outcomes: &'a Outcomes,
+) -> impl Iterator<Item = Verdict<'a>> {
+    let (mut resolver, mut cursors) = (Resolver::new(candidates, outcomes), cursors.iter());
+    std::iter::from_fn(move || {
+        let end = CandidateReader::new(&[]);
+        resolver.candidates =
+            cursors.next().map_or(end, |&cursor| CandidateReader::from_cursor(candidates, cursor));
+        if resolver.candidates.is_at_plain_request() && resolver.outcomes.try_skip_usual_commit() {
+            resolver.revision = resolver.revision.next();
+            return Some(Verdict::Committed { revision: resolver.revision, patch: Patch::None });
+        }
+        resolver.resolve_next(false, |next| next.build_verdict())
+    })
 }

@@ -68,7 +68,12 @@ fn build_offer(post_revision: Revision, offer_count: u64) -> StoredOffer {
 }
 
 /// Of `kind_count` requests, 25 are traders' writes, 11 are valid loops, and the others are stale.
-fn draw_task(random: &mut ChaCha8Rng, offer_count: u64, kind_count: u32, id_time: Option<UnixMillis>) -> Task {
+fn draw_task(
+    random: &mut ChaCha8Rng,
+    offer_count: u64,
+    kind_count: u32,
+    id_time: Option<UnixMillis>,
+) -> Task {
     let (kind, leg_count, id_suffix) =
         (random.random_range(0..kind_count), random.random_range(3..8), random.random::<u64>() >> 16);
     let mut draw_offer = || {
@@ -305,7 +310,9 @@ impl Benchmark {
                 self.count_bytes("responses", &responses);
                 None
             }
-            Message::FromSubscriber(SubscriberMessage::Subscribe { subscription_id, slots: None, .. }) => {
+            Message::FromSubscriber(SubscriberMessage::Subscribe {
+                subscription_id, slots: None, ..
+            }) => {
                 self.subscription_id = Some(subscription_id);
                 None
             }
@@ -317,7 +324,10 @@ impl Benchmark {
         let (random, mut submissions) = (&mut ChaCha8Rng::seed_from_u64(tick), Vec::new());
         let id_time = (!self.has_text_ids).then_some(LOG_TIME + tick * TICK.as_millis() as u64);
         (0..REQUESTS_PER_TICK).for_each(|ticket| {
-            append_value(&mut submissions, &(ticket, draw_task(random, self.offer_count, self.kind_count, id_time)))
+            append_value(
+                &mut submissions,
+                &(ticket, draw_task(random, self.offer_count, self.kind_count, id_time)),
+            )
         });
         *self.byte_counts.entry("submissions").or_default() += submissions.len();
         self.advance_time();
@@ -332,7 +342,8 @@ impl Benchmark {
         };
         let mut messages = vec![(PEER, Message::Leader { term: 1, leader: PEER }), (PEER, submit)];
         messages = self.run_stage("submissions", messages);
-        let is_answer = |(_, message): &mut _| matches!(message, Message::Validated { .. } | Message::CacheReply(_));
+        let is_answer =
+            |(_, message): &mut _| matches!(message, Message::Validated { .. } | Message::CacheReply(_));
         while let answers @ [_, ..] = &Vec::from_iter(messages.extract_if(.., is_answer))[..] {
             messages.extend(self.run_stage("answers", answers.to_vec()));
         }

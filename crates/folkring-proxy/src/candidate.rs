@@ -1,14 +1,15 @@
 //! Builds a candidate from a validated request, and the client's result from the certifier's patch.
 
+use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::{
-    Effect, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, Operation, Rejection, Revision,
-    StateOperation, UnixMillis, Wants, WriteRequest,
+    Effect, Good, Leg, MemberId, Offer, OfferId, OfferIdentity, OfferState, OfferStatus, Operation, Receipt,
+    Rejection, Revision, StateOperation, UnixMillis, Wants, WriteRequest,
 };
 use folkring_keys::{PartialTerms, Patch};
-use folkring_wire::batch::{LoopBody, LoopLeg, Spend};
+use folkring_wire::batch::{LoopLeg, Spend, build_fill};
 use folkring_wire::certification::{CandidateKind, CandidateOffer, CandidateWriter};
-use folkring_wire::codec::{append_value, decode_value};
-use folkring_wire::task::{PreparedWrite, Task};
+use folkring_wire::codec::{append_value, append_varints, decode_value};
+use folkring_wire::task::{PreparedWrite, Task, append_request_id, append_text, append_wants};
 use folkring_wire::validation::{Answer, Check};
 use folkring_wire::{Instant, Settings};
 
@@ -74,18 +75,22 @@ impl RequestState {
         self.observations[1].build_candidate_offer(offer_id, operation).expect("a candidate's offer exists")
     }
 
-    fn build_loop_body(&self, request: &WriteRequest) -> LoopBody {
-        let legs = self.observations[1..].iter().map(|observation| {
+    fn list_loop_legs(&self) -> impl ExactSizeIterator<Item = LoopLeg> {
+        self.observations[1..].iter().map(|observation| {
             let Answer::Leg { terms, .. } = &observation.answer else {
                 unreachable!("a loop becomes a candidate only if all its offers exist");
             };
             LoopLeg { member_id: terms.member_id, give_good: terms.give_good }
-        });
-        LoopBody {
-            proposal_id: request.request_id.clone(),
-            solver: request.subject.clone(),
-            legs: legs.collect(),
-        }
+        })
+    }
+
+    /// Appends the encoding of a [`folkring_wire::batch::LoopBody`].
+    fn append_loop_body(&self, buffer: &mut Vec<u8>, request: &WriteRequest) {
+        append_request_id(buffer, &request.request_id);
+        append_text(buffer, &request.subject);
+        append_varints(buffer, [self.list_loop_legs().len() as u64]);
+        self.list_loop_legs()
+            .for_each(|leg| append_varints(buffer, [leg.member_id.0, leg.give_good.0.into()]));
     }
 
     fn names_validated_versions(&self, operation: &Operation) -> bool {
@@ -111,14 +116,20 @@ impl RequestState {
                     Patch::Versions(versions) => versions[leg_index],
                     _ => self.observations[leg_index + 1].get_state().expect("every leg has a state").version,
                 };
-                let spends = proposal.legs.iter().enumerate().map(|(index, leg)| Spend {
-                    offer_id: leg.offer_id,
-                    version: get_version(index),
-                    quantity: leg.quantity,
+                let get_spend = |index: usize| {
+                    let Leg { offer_id, quantity, .. } = proposal.legs[index];
+                    Spend { offer_id, version: get_version(index), quantity }
+                };
+                let mut legs = [LoopLeg { member_id: MemberId(0), give_good: Good(0) }; MAX_LEG_COUNT];
+                let legs = &mut legs[..proposal.legs.len()];
+                legs.iter_mut().zip(self.list_loop_legs()).for_each(|(leg, observed)| *leg = observed);
+                return Effect::Receipt(Receipt {
+                    proposal_id: request.request_id.clone(),
+                    solver: request.subject.clone(),
+                    revision,
+                    committed_at: log_time,
+                    fills: (0..legs.len()).map(|leg_index| build_fill(legs, leg_index, get_spend)).collect(),
                 });
-                return Effect::Receipt(
-                    self.build_loop_body(request).into_receipt(revision, log_time, spends),
-                );
             }
             Operation::Post(terms) => OfferId::new(revision, terms.member_id.slot()),
             Operation::Edit { offer_id, .. }
@@ -205,7 +216,7 @@ impl CandidateEncoder {
         self.body.clear();
         match &write.operation {
             Operation::Propose(proposal) => {
-                append_value(&mut self.body, &request.build_loop_body(write));
+                request.append_loop_body(&mut self.body, write);
                 let offers =
                     proposal.legs.iter().zip(&request.observations[1..]).filter_map(|(leg, observation)| {
                         observation
@@ -247,7 +258,7 @@ fn build_offer_write_kind<'a>(
         let (identity, wants) = request.get_offer_terms(operation);
         append_value(body, &identity);
         let identity_length = body.len();
-        append_value(body, wants);
+        append_wants(body, wants);
         body.split_at(identity_length)
     };
     match operation {

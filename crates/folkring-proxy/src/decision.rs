@@ -57,15 +57,17 @@ pub(crate) fn decide_next_step(
     time_jump: Option<TimeJump>,
     wall_clock: UnixMillis,
 ) -> Decision {
-    if request.observations.iter().any(|observation| matches!(observation.answer, Answer::SlotNotOwned)) {
-        return Decision::ReadRevision;
-    }
-    if request.observations.iter().any(|observation| matches!(observation.answer, Answer::ArchiveUnavailable))
+    let answers = || request.observations.iter().map(|observation| &observation.answer);
+    if answers()
+        .any(|answer| matches!(answer, Answer::SlotNotOwned | Answer::ArchiveUnavailable | Answer::Loading))
     {
-        return Decision::Refuse(Refusal::ArchiveUnavailable);
-    }
-    if request.observations.iter().any(|observation| matches!(observation.answer, Answer::Loading)) {
-        return Decision::WaitForLoad;
+        return if answers().any(|answer| matches!(answer, Answer::SlotNotOwned)) {
+            Decision::ReadRevision
+        } else if answers().any(|answer| matches!(answer, Answer::ArchiveUnavailable)) {
+            Decision::Refuse(Refusal::ArchiveUnavailable)
+        } else {
+            Decision::WaitForLoad
+        };
     }
     match &request.task {
         Task::Write(write) => {

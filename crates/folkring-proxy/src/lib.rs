@@ -18,6 +18,7 @@ mod controls;
 mod decision;
 mod lookup;
 mod partitions;
+mod pool;
 mod put;
 mod replicas;
 mod request;
@@ -39,11 +40,10 @@ use folkring_role::lease::RejectionLease;
 use folkring_role::pacing::TickBarrier;
 use folkring_role::{Context, Pacer, RoleMachine};
 use folkring_wire::batch::{LogGeneration, Position};
-use folkring_wire::codec::decode_values;
 use folkring_wire::credit::Grant;
 use folkring_wire::message::Origin;
 use folkring_wire::status::RoleStatus;
-use folkring_wire::task::{Response, Submission, Task};
+use folkring_wire::task::{Response, Task, take_submission};
 use folkring_wire::validation::BatchName;
 use folkring_wire::{Instant, Message, NodeId};
 
@@ -52,7 +52,7 @@ pub use self::candidate::CandidateEncoder;
 use self::decision::{Decision, decide_next_step};
 use self::lookup::LookupCounts;
 use self::partitions::PartitionLookups;
-use self::request::{Request, RequestState};
+use self::request::Request;
 use self::responder::Responder;
 use self::submitter::Submitter;
 use self::validator::Validator;
@@ -167,7 +167,13 @@ impl Proxy {
         }
     }
 
-    fn handle_submit(&mut self, context: &mut Context, origin: Origin, sequence: u64, submissions: &[u8]) {
+    fn handle_submit(
+        &mut self,
+        context: &mut Context,
+        origin: Origin,
+        sequence: u64,
+        mut submissions: &[u8],
+    ) {
         match self.last_submits.get(&origin) {
             Some(&(last_sequence, _)) if sequence <= last_sequence => {
                 return context.count_event("proxy_duplicate_submits");
@@ -181,8 +187,11 @@ impl Proxy {
                 .retain(|_, (_, time)| context.now < *time + context.settings.request_timeout() * 12),
         }
         self.last_submits.insert(origin, (sequence, context.now));
-        for (ticket, task) in decode_values::<Submission>(submissions) {
-            self.admit_task(context, task, Some((origin, ticket)));
+        while !submissions.is_empty() {
+            let mut request = self.responder.pool.take_request();
+            let ticket = take_submission(&mut submissions, &mut request.task, &mut request.spare_legs);
+            request.reply_to = Some((origin, ticket));
+            self.admit_request(context, request);
             if self.unvalidated.len() == lookup::PREFETCH_GROUP_SIZE {
                 self.look_up_requests(context);
             }
@@ -190,11 +199,10 @@ impl Proxy {
         self.look_up_requests(context);
     }
 
-    fn admit_task(&mut self, context: &mut Context, task: Task, reply_to: Option<(Origin, u64)>) {
+    fn admit_request(&mut self, context: &mut Context, mut request: Request) {
         // Earlier than the gateway's deadline, at which a refusal would become `UNKNOWN`.
-        let deadline = context.now + context.settings.request_timeout() / 2;
-        let mut request =
-            Box::new(RequestState { arrived_at: context.now, ..RequestState::new(task, reply_to, deadline) });
+        (request.arrived_at, request.deadline) =
+            (context.now, context.now + context.settings.request_timeout() / 2);
         request.enable_offer_count(context.map().controls());
         let needs_read_revision = request.task.needs_read_revision();
         if needs_read_revision || self.backlog.is_empty() {
@@ -326,7 +334,9 @@ impl RoleMachine for Proxy {
             }
             Message::ExpiryDue(offer_ids) => {
                 for chunk in offer_ids.chunks(context.settings.cancel_all_chunk_size as usize) {
-                    self.admit_task(context, Task::Expire(chunk.to_vec()), None);
+                    let mut request = self.responder.pool.take_request();
+                    request.task = Task::Expire(chunk.to_vec());
+                    self.admit_request(context, request);
                 }
             }
             Message::Validated { round, replies } if LogFollower::is_page_request(round) => {

@@ -3,7 +3,7 @@
 //! A client can learn a version just before this proxy's cache does. Its request then waits briefly for the log, which
 //! costs less than a round to the shards.
 
-use folkring_book::{OfferId, Revision};
+use folkring_book::{OfferId, Operation, Revision};
 use folkring_cache::Cache;
 use folkring_role::Context;
 use folkring_wire::task::Task;
@@ -46,11 +46,17 @@ fn compute_required_revision(request: &Request) -> Revision {
     required_revision
 }
 
-/// Whether one shard must answer a check of `request` anyway, and can answer all others with it. That holds for a put,
+/// Whether one shard must answer a check of `task` anyway, and can answer all others with it. That holds for a put,
 /// and for a trader's write whose id is not a UUIDv7.
-fn needs_only_one_shard(context: &Context, request: &Request) -> bool {
+fn needs_only_one_shard(context: &Context, task: &Task) -> bool {
+    if let Task::Write(write) = task
+        && write.digest.key.time_s.is_some()
+        && !matches!(write.request.operation, Operation::Put(_))
+    {
+        return false;
+    }
     let (mut needs_shard, mut has_one_slot, mut first_slot) = (false, true, None);
-    request.task.visit_checks(&context.settings, |check| {
+    task.visit_checks(&context.settings, |check| {
         has_one_slot &= *first_slot.get_or_insert(check.slot()) == check.slot();
         needs_shard |= match check {
             Check::Id(key) => key.time_s.is_none(),
@@ -100,7 +106,7 @@ impl Proxy {
         for mut request in requests.drain(..) {
             if request.bypasses_cache
                 || !request.task.can_use_cache()
-                || needs_only_one_shard(context, &request)
+                || needs_only_one_shard(context, &request.task)
             {
                 request.observe_cache(&context.settings, None);
                 self.finish_lookup(context, request, false);
@@ -124,9 +130,10 @@ impl Proxy {
                 (std::mem::take(&mut round.requests).into_iter(), round.read_answers());
             while let Some(mut request) = requests.next() {
                 prefetch_requests(requests.as_slice());
+                self.responder.pool.lend_observations(&mut request);
                 answers.observe_request(&context.settings, &mut request);
                 let is_behind =
-                    |answer: &Observation| !answer.is_missing() && answer.revision < request.min_revision;
+                    |answer: &Observation| answer.revision < request.min_revision && !answer.is_missing();
                 request.has_awaited_partition = request.observations.iter().any(is_behind);
                 if request.has_awaited_partition {
                     context.count_event("proxy_cache_waits");
@@ -152,6 +159,7 @@ impl Proxy {
             context.count_event("proxy_cache_waits");
             return self.awaiting_log.push((request, context.now + context.get_min_hedge_delay()));
         }
+        self.responder.pool.lend_observations(&mut request);
         request.observe_cache(&context.settings, cache);
         let has_cache = cache.is_some();
         self.finish_lookup(context, request, has_cache);

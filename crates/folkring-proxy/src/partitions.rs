@@ -12,9 +12,11 @@ use std::sync::Arc;
 use folkring_book::Revision;
 use folkring_cache::{CheckWriter, take_answer};
 use folkring_role::Context;
+use folkring_wire::batch::Position;
 use folkring_wire::message::CacheReply;
 use folkring_wire::validation::BatchName;
 use folkring_wire::{Instant, NodeId, Settings};
+use smallvec::SmallVec;
 
 use self::routes::{Attempts, Routes};
 use crate::allocate_batch_name;
@@ -50,6 +52,8 @@ pub(crate) struct Round {
 pub(crate) struct RoundAnswers<'a> {
     partition_indexes: &'a [u8],
     replies: Vec<Option<(&'a CacheReply, &'a [u8])>>,
+    /// The distinct ones of the replies.
+    positions: SmallVec<[Position; 3]>,
 }
 
 #[derive(Default)]
@@ -87,13 +91,17 @@ impl PartitionLookups {
         // A part waits for the least that any of its requests needs, so that a few cannot delay the others. Those few come
         // back in the next round, and then it waits for them.
         let awaited_revision = if request.has_awaited_partition { required_revision } else { Revision(0) };
-        request.task.visit_checks(settings, |check| {
-            let builder = &mut self.builders[usize::from(partition_indexes[check.slot().index()])];
-            builder.checks.append_check(&check, want_limit);
-            builder.least_revision =
-                Some(required_revision.min(builder.least_revision.unwrap_or(required_revision)));
-            builder.awaited_revision = builder.awaited_revision.max(awaited_revision);
-        });
+        request.task.visit_checks(
+            settings,
+            #[inline(always)]
+            |check| {
+                let builder = &mut self.builders[usize::from(partition_indexes[check.slot().index()])];
+                builder.checks.append_check(&check, want_limit);
+                builder.least_revision =
+                    Some(required_revision.min(builder.least_revision.unwrap_or(required_revision)));
+                builder.awaited_revision = builder.awaited_revision.max(awaited_revision);
+            },
+        );
         self.queue.push(request);
         self.queue.len() == MAX_ROUND_REQUESTS
     }
@@ -190,7 +198,10 @@ impl Round {
 
     pub(crate) fn read_answers(&self) -> RoundAnswers<'_> {
         let replies = self.list_replies().map(|reply| Some((reply?, reply?.answers.as_deref()?)));
-        RoundAnswers { partition_indexes: &self.partition_indexes, replies: replies.collect() }
+        let mut positions = SmallVec::from_iter(self.list_replies().flatten().map(|reply| reply.position));
+        positions.sort_unstable_by_key(|position: &Position| position.index);
+        positions.dedup();
+        RoundAnswers { partition_indexes: &self.partition_indexes, replies: replies.collect(), positions }
     }
 }
 
@@ -198,11 +209,16 @@ impl RoundAnswers<'_> {
     /// Replaces the observations of `request`. Call it for each request of the round, in order.
     #[inline]
     pub(crate) fn observe_request(&mut self, settings: &Settings, request: &mut RequestState) {
-        request.replace_observations(settings, |check| {
-            let (reply, answers) =
-                self.replies[usize::from(self.partition_indexes[check.slot().index()])].as_mut()?;
-            let answer = take_answer(answers, &check)?;
-            Some((Observation { answer, revision: reply.revision, log_time: reply.log_time }, reply.position))
-        });
+        request.positions = SmallVec::from_slice(&self.positions);
+        request.replace_observations(
+            settings,
+            #[inline(always)]
+            |check| {
+                let (reply, answers) =
+                    self.replies[usize::from(self.partition_indexes[check.slot().index()])].as_mut()?;
+                let answer = take_answer(answers, &check)?;
+                Some(Observation { answer, revision: reply.revision, log_time: reply.log_time })
+            },
+        );
     }
 }

@@ -1,11 +1,11 @@
 //! The state of a request inside the proxy.
 
 use folkring_book::store::prefetch_address;
-use folkring_book::{Refusal, Revision, UnixMillis, UnknownCause, WriteResult};
+use folkring_book::{Leg, Operation, Refusal, Revision, UnixMillis, UnknownCause, WriteRequest, WriteResult};
 use folkring_cache::Cache;
 use folkring_wire::batch::Position;
 use folkring_wire::message::Origin;
-use folkring_wire::task::{Response, Task};
+use folkring_wire::task::{PreparedWrite, Response, Task};
 use folkring_wire::validation::{Answer, Check};
 use folkring_wire::{Instant, Settings, StageTimes};
 use smallvec::SmallVec;
@@ -66,20 +66,32 @@ pub(crate) struct RequestState {
     pub(crate) observations: Vec<Observation>,
     /// The distinct positions of the replicas that gave `observations`.
     pub(crate) positions: SmallVec<[Position; 3]>,
+    /// The allocation of an earlier proposal.
+    pub(crate) spare_legs: Vec<Leg>,
 }
 
 /// Boxed, because it moves through several queues.
 pub(crate) type Request = Box<RequestState>;
 
+#[inline(always)]
+pub(crate) fn prefetch_values<T>(values: &[T]) {
+    let start = values.as_ptr().cast::<u8>();
+    (0..size_of_val(values).div_ceil(64))
+        .for_each(|line_index| prefetch_address(start.wrapping_add(64 * line_index)));
+}
+
 /// Call it with the requests that follow the one in progress. After a round trip, none of them is in the CPU's cache.
 #[inline]
 pub(crate) fn prefetch_requests(following: &[Request]) {
-    fn prefetch_values<T>(values: &[T]) {
-        let start = values.as_ptr().cast::<u8>();
-        (0..size_of_val(values)).step_by(64).for_each(|offset| prefetch_address(start.wrapping_add(offset)));
-    }
     following.get(3).inspect(|request| prefetch_values(std::slice::from_ref::<RequestState>(request)));
-    following.get(1).inspect(|request| prefetch_values(&request.observations));
+    if let Some(request) = following.get(1) {
+        prefetch_values(&request.observations);
+        if let Task::Write(write) = &request.task
+            && let Operation::Propose(proposal) = &write.request.operation
+        {
+            prefetch_values(&proposal.legs);
+        }
+    }
 }
 
 impl RequestState {
@@ -103,40 +115,53 @@ impl RequestState {
             has_stored_commit: false,
             observations: Vec::new(),
             positions: SmallVec::new(),
+            spare_legs: Vec::new(),
         }
+    }
+
+    /// Keeps only the allocation of the legs.
+    #[inline]
+    pub(crate) fn reset(&mut self) {
+        let spare_legs = match &mut self.task {
+            Task::Write(PreparedWrite {
+                request: WriteRequest { operation: Operation::Propose(proposal), .. },
+                ..
+            }) => std::mem::take(&mut proposal.legs),
+            _ => std::mem::take(&mut self.spare_legs),
+        };
+        *self = Self { spare_legs, ..Self::new(Task::ReadRevision, None, Instant::NEVER) };
     }
 
     /// Replaces the observations with those that `cache` can give.
     #[inline]
     pub(crate) fn observe_cache(&mut self, settings: &Settings, cache: Option<&Cache>) {
+        let (revision, log_time) =
+            cache.map(|cache| (cache.revision(), cache.log_time())).unwrap_or_default();
         self.replace_observations(settings, |check| {
-            let (cache, answer) = (cache?, cache?.answer_check(check)?);
-            let observation = Observation { answer, revision: cache.revision(), log_time: cache.log_time() };
-            Some((observation, cache.get_covering_position()))
+            Some(Observation { answer: cache?.answer_check(check)?, revision, log_time })
         });
+        self.positions.clear();
+        if !self.observations.iter().all(Observation::is_missing) {
+            self.positions.extend(cache.map(Cache::get_covering_position));
+        }
     }
 
-    /// `observe` returns the observation of a check with its position, or `None` if it is missing.
+    /// `observe` returns `None` if the observation of a check is missing. The caller replaces `positions`.
     #[inline(always)]
     pub(crate) fn replace_observations(
         &mut self,
         settings: &Settings,
-        mut observe: impl FnMut(Check) -> Option<(Observation, Position)>,
+        mut observe: impl FnMut(Check) -> Option<Observation>,
     ) {
         self.observations.clear();
-        self.positions.clear();
         let mut check_count = 1;
         self.task.visit_named_offers(|_, _| check_count += 1);
         self.observations.reserve_exact(check_count);
-        self.task.visit_checks(settings, |check| match observe(check) {
-            Some((observation, position)) => {
-                self.observations.push(observation);
-                if !self.positions.contains(&position) {
-                    self.positions.push(position);
-                }
-            }
-            None => self.observations.push(Observation::MISSING),
-        });
+        self.task.visit_checks(
+            settings,
+            #[inline(always)]
+            |check| self.observations.push(observe(check).unwrap_or(Observation::MISSING)),
+        );
     }
 
     /// Returns the response for a write whose weight is too low for the offer that an observation shows.

@@ -8,12 +8,13 @@ use std::time::Duration;
 use folkring_book::{Commit, Effect, Operation, Refusal, Revision, Slot, WriteResult};
 use folkring_role::{Context, Pacer};
 use folkring_wire::certification::Durability;
-use folkring_wire::codec::append_value;
+use folkring_wire::codec::{append_value, append_varints};
 use folkring_wire::credit::Grant;
 use folkring_wire::message::Origin;
-use folkring_wire::task::{Response, Task, TimedResponse};
+use folkring_wire::task::{Response, Task, append_response};
 use folkring_wire::{ClusterMap, Instant, Message, NodeId, Stage, StageTimes};
 
+use crate::pool::RequestPool;
 use crate::request::{Observation, Request};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -56,6 +57,7 @@ pub(crate) struct Responder {
     send_at: Option<Instant>,
     /// The grant for each gateway.
     pub(crate) grant: Option<Grant>,
+    pub(crate) pool: RequestPool,
 }
 
 impl Responder {
@@ -149,7 +151,13 @@ impl Responder {
         let mut stage_times = request.stage_times;
         stage_times.assign_remainder(last_stage, context.now.duration_since(request.arrived_at));
         let is_repeated = std::mem::replace(last_times, stage_times) == stage_times;
-        append_value::<TimedResponse>(buffer, &(ticket, (!is_repeated).then_some(stage_times), response));
+        append_varints(buffer, [ticket]);
+        match is_repeated {
+            true => buffer.push(0),
+            false => append_value(buffer, &Some(stage_times)),
+        }
+        append_response(buffer, &response);
+        self.pool.release_request(request);
         if buffer.len() >= MAX_MESSAGE_BYTES {
             self.send_buffers(context);
         }

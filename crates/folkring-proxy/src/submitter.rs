@@ -10,7 +10,7 @@ use folkring_flow::CreditDivider;
 use folkring_role::Context;
 use folkring_stream::LeaderTracker;
 use folkring_wire::batch::Position;
-use folkring_wire::certification::VerdictBatch;
+use folkring_wire::certification::{CandidateCursor, VerdictBatch};
 use folkring_wire::order::BodyHeader;
 use folkring_wire::validation::BatchName;
 use folkring_wire::{ClusterMap, Instant, NodeId};
@@ -30,6 +30,8 @@ pub(crate) struct Batch {
     pub(crate) writers: Vec<Request>,
     /// Set when the batch is sent. The verdicts follow from them and the leader's outcomes.
     pub(crate) candidates: bytes::Bytes,
+    /// Of each candidate.
+    pub(crate) cursors: Vec<CandidateCursor>,
     /// Requests that only need the commit revision.
     pub(crate) readers: Vec<Request>,
     pub(crate) rivals: Rivals,
@@ -102,6 +104,7 @@ impl Submitter {
         self.open_batch.get_or_insert_with(|| Batch {
             writers: Vec::new(),
             candidates: Default::default(),
+            cursors: Vec::new(),
             readers: Vec::new(),
             rivals: Rivals::default(),
             time: context.now,
@@ -130,6 +133,7 @@ impl Submitter {
         request: Request,
         rejection: Option<(Rejection, bool)>,
     ) {
+        let cursor = self.encoder.candidates.get_cursor();
         match rejection {
             Some((rejection, is_permanent)) => {
                 self.encoder.append_rejection(&context.settings, &request, rejection, is_permanent)
@@ -141,7 +145,9 @@ impl Submitter {
                 self.positions.push(*position);
             }
         }
-        self.open_batch(context).writers.push(request);
+        let batch = self.open_batch(context);
+        batch.writers.push(request);
+        batch.cursors.push(cursor);
         if self.encoder.candidates.byte_count() >= MAX_BATCH_BYTES {
             self.send_batch(context);
         }

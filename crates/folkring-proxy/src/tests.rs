@@ -9,7 +9,7 @@ use folkring_wire::validation::Answer;
 use folkring_wire::{Role, Settings, ShardId};
 
 use super::*;
-use crate::request::Observation;
+use crate::request::{Observation, RequestState};
 
 /// A loop that names version 5, with its id absent at `id_revision` and each offer at `version` on a replica
 /// at `offer_revision`.

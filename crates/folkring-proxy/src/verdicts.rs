@@ -1,7 +1,7 @@
 //! Turns the leader's verdicts into responses, or into further validations.
 
 use folkring_book::{Commit, UnixMillis, WriteResult};
-use folkring_keys::{Patch, Verdict, resolve_verdicts};
+use folkring_keys::{Patch, Verdict, resolve_verdicts_at};
 use folkring_role::Context;
 use folkring_wire::batch::LogGeneration;
 use folkring_wire::certification::VerdictBatch;
@@ -37,7 +37,7 @@ impl Proxy {
             }
         }
         self.responder.update_durability(context, reply.durability);
-        let mut verdicts = resolve_verdicts(&batch.candidates, &reply.outcomes);
+        let mut verdicts = resolve_verdicts_at(&batch.candidates, &batch.cursors, &reply.outcomes);
         let mut writers = batch.writers.into_iter();
         while let Some(mut request) = writers.next() {
             prefetch_requests(writers.as_slice());

@@ -161,7 +161,7 @@ impl BudgetRun {
         }
     }
 
-    pub(crate) fn submit_requests(&mut self, duration: Microseconds) {
+    pub fn submit_requests(&mut self, duration: Microseconds) {
         self.submit_load(duration, Self::generate_operation);
     }
 

@@ -11,6 +11,7 @@ use crate::validation::Answer;
 
 impl PreparedWrite {
     /// The write's size in units of an ordinary request.
+    #[inline]
     pub fn compute_weight(&self) -> usize {
         let want_count = match &self.request.operation {
             Operation::Post(terms) => terms.wants.len(),

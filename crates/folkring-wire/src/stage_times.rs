@@ -39,6 +39,7 @@ pub struct StageTimes([u32; STAGE_NAMES.len()]);
 
 impl StageTimes {
     /// Adds to `stage` the part of `total` that no stage accounts for yet.
+    #[inline]
     pub fn assign_remainder(&mut self, stage: Stage, total: Duration) {
         let total_us = u32::try_from(total.as_micros()).unwrap_or(u32::MAX);
         self.0[stage as usize] +=

@@ -1,6 +1,7 @@
 //! What a gateway asks of a proxy, and what it receives.
 
 mod checks;
+mod encoding;
 
 use folkring_book::{
     KeyHash, OfferId, OfferStatus, Rejection, RequestKey, Revision, WriteRequest, WriteResult,
@@ -8,6 +9,7 @@ use folkring_book::{
 use serde::{Deserialize, Serialize};
 
 pub use self::checks::build_completion_key;
+pub use self::encoding::{append_request_id, append_response, append_text, append_wants, take_submission};
 use crate::StageTimes;
 use crate::batch::RequestDigest;
 use crate::map::Authorization;

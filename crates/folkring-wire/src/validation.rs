@@ -178,6 +178,7 @@ pub struct StoredResult {
 }
 
 impl Check {
+    #[inline(always)]
     pub fn slot(&self) -> Slot {
         match self {
             Self::Id(key) => key.slot,

@@ -2,7 +2,7 @@
 
 use folkring_book::{Operation, WriteResult};
 use folkring_sim::{BudgetRun, MILLISECOND, MessageFate, SECOND, Simulation, SimulationConfig, Workload};
-use folkring_wire::{Message, Role};
+use folkring_wire::Message;
 
 use crate::fixture::{Fixture, expect_commit, run_configured_scenario, run_scenario};
 

@@ -48,11 +48,18 @@ const SAME_TERMS_SPEND: u16 = 2 << 14;
 const OTHER_OPERATION: u16 = 3 << 14;
 
 /// The last value of each field that is encoded as a difference.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct DeltaBases {
     validated_at: Revision,
     time_s: u64,
     min_close_time: UnixMillis,
+}
+
+/// Where a candidate starts in its batch.
+#[derive(Clone, Copy, Default)]
+pub struct CandidateCursor {
+    offset: usize,
+    bases: DeltaBases,
 }
 
 /// Builds the `candidates` of a `Certify` message.
@@ -65,6 +72,12 @@ pub struct CandidateWriter {
 impl CandidateWriter {
     pub fn byte_count(&self) -> usize {
         self.bytes.len()
+    }
+
+    /// Of the next candidate.
+    #[inline]
+    pub fn get_cursor(&self) -> CandidateCursor {
+        CandidateCursor { offset: self.bytes.len(), bases: self.bases }
     }
 
     /// Starts a new batch.
@@ -123,6 +136,7 @@ impl CandidateWriter {
         self.append_kind_fields(&kind);
     }
 
+    #[inline(always)]
     fn append_kind_fields(&mut self, kind: &CandidateKind) {
         let buffer = &mut self.bytes;
         let mut append_terms = |identity: &[u8], wants: &[u8], flags: [bool; 2]| {
@@ -167,6 +181,17 @@ impl<'a> CandidateReader<'a> {
         Self { rest: candidates, bases: DeltaBases::default() }
     }
 
+    #[inline]
+    pub fn from_cursor(candidates: &'a [u8], cursor: CandidateCursor) -> Self {
+        Self { rest: &candidates[cursor.offset..], bases: cursor.bases }
+    }
+
+    /// Whether the next candidate has a request id and no member key.
+    #[inline]
+    pub fn is_at_plain_request(&self) -> bool {
+        self.rest.first().is_some_and(|&tag| tag != MEMBER_KEY_MARKER && tag & REQUEST_FLAGS_MASK != 0)
+    }
+
     /// Passes the next candidate's offers to `visit_offer`, and returns its header.
     #[inline(always)]
     pub fn take_candidate(
@@ -201,6 +226,7 @@ impl<'a> CandidateReader<'a> {
     }
 }
 
+#[inline(always)]
 fn get_kind_tag(kind: &CandidateKind) -> u8 {
     match kind {
         CandidateKind::Post { .. } => POST,
@@ -259,6 +285,7 @@ fn get_default_operation(kind_tag: u8) -> StateOperation {
     }
 }
 
+#[inline(always)]
 fn append_offer(buffer: &mut Vec<u8>, kind_tag: u8, validated_at: Revision, offer: &CandidateOffer) {
     let (state, post_revision) = (&offer.state, offer.offer_id.post_revision());
     let is_modified =

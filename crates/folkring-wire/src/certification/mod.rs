@@ -11,7 +11,7 @@ mod tests;
 use folkring_book::{OfferId, OfferState, Rejection, Revision, StateOperation, UnixMillis};
 use serde::{Deserialize, Serialize};
 
-pub use self::encoding::{CandidateReader, CandidateWriter};
+pub use self::encoding::{CandidateCursor, CandidateReader, CandidateWriter};
 use crate::batch::LoggedRequest;
 use crate::codec::serialize_bytes;
 use crate::validation::BatchName;

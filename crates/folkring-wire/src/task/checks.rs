@@ -21,6 +21,7 @@ impl Task {
 
     /// Whether the task must observe everything that was acknowledged before it arrived, although the
     /// certifier cannot check that.
+    #[inline]
     pub fn needs_read_revision(&self) -> bool {
         match self {
             Self::Write(write) => match &write.request.operation {
@@ -37,6 +38,7 @@ impl Task {
     /// A cancel-all needs both of its ids checked at one revision. With a reservation from a shard and an older
     /// absence of the completion, a retry would close offers that were posted after the result. Likewise, an
     /// adoption needs its key and its offer at one revision, and a count of open offers needs that of the id.
+    #[inline]
     pub fn can_use_cache(&self) -> bool {
         let Self::Write(write) = self else { return true };
         match &write.request.operation {
@@ -64,6 +66,7 @@ impl Task {
     }
 
     /// Visits the check of the request id, if there is one, and then those of the offers.
+    #[inline(always)]
     pub fn visit_checks(&self, settings: &Settings, mut visit: impl FnMut(Check)) {
         let write = match self {
             Self::Write(write) => write,
