@@ -99,6 +99,21 @@ fn only_log_servers_subscribe_to_the_sequencers_of_a_striped_cluster() {
 }
 
 #[test]
+fn two_log_servers_of_each_zone_collect_the_reports_and_neither_is_a_carrier() {
+    let map = plan_with(200, 10, fix_counts(6, 3)).unwrap();
+    let get_collector = |node_id| map.nodes[&node_id].log_sources[0].as_relay().unwrap();
+    let consumers = map.nodes.keys().copied().filter(|&node_id| map.is_stripe_consumer(node_id));
+    let collectors = std::collections::BTreeSet::from_iter(consumers.map(get_collector));
+    assert_eq!(collectors.len(), 6);
+    for collector in collectors {
+        assert_ne!(map.list_carriers(map.get_stripe_of(collector).unwrap())[0], collector);
+        let child_count =
+            map.list_nodes(Role::MachineLog).filter(|&child| get_collector(child) == collector).count();
+        assert!(child_count.abs_diff(map.layout().storage_group_count / 2) <= 1, "{child_count}");
+    }
+}
+
+#[test]
 fn no_cache_or_proxy_is_below_a_feed_relay() {
     visit_layouts(|map, label| {
         for spec in map.nodes.values().filter(|spec| matches!(spec.role, Role::Cache(_) | Role::Proxy)) {

@@ -42,6 +42,8 @@ pub struct BudgetRun {
     pub simulation: Simulation,
     /// Otherwise each request is attempted once, on a random write gateway.
     pub uses_client_library: bool,
+    /// The share of the requests whose id no cache can check, as for a retry. The others have UUIDv7 ids.
+    pub id_miss_share: f64,
     scale: f64,
     offer_ids: Vec<OfferId>,
     indexed_transaction_count: usize,
@@ -82,6 +84,7 @@ impl BudgetRun {
         let mut run = Self {
             simulation,
             uses_client_library: false,
+            id_miss_share: 1.0,
             scale,
             offer_ids: Vec::new(),
             indexed_transaction_count: 0,
@@ -173,6 +176,11 @@ impl BudgetRun {
             self.index_new_offers();
             for _ in 0..(REQUESTS_PER_MILLISECOND * self.scale).ceil() as usize {
                 let operation = generate(self);
+                let Simulation { cluster, workload, .. } = &mut self.simulation;
+                if self.id_miss_share < 1.0 {
+                    let is_timed = !cluster.random.random_bool(self.id_miss_share);
+                    workload.id_time_ms = is_timed.then(|| cluster.get_true_time());
+                }
                 let request = self.simulation.workload.create_request(operation);
                 let gateway = gateways.choose(&mut self.simulation.cluster.random).copied();
                 self.simulation.submit_write(&request, gateway.filter(|_| !self.uses_client_library));

@@ -8,6 +8,9 @@ use folkring_sim::{
     SeedFailure, Simulation, Summary, measure_failover, run_seed, run_seeds,
 };
 
+/// That of `folkring.toml`.
+const ID_MISS_SHARE: f64 = 0.017;
+
 /// Runs the cluster in a deterministic simulation with random faults.
 #[derive(Parser)]
 struct Arguments {
@@ -138,6 +141,10 @@ fn main() -> ExitCode {
             config.seed = seed;
             tick_ms.inspect(|tick_ms| config.settings.batch_interval_us = tick_ms * MILLISECOND);
             let mut run = BudgetRun::from_simulation(Simulation::new(config), scale);
+            if planned_scale.is_some() {
+                run.id_miss_share = ID_MISS_SHARE;
+                run.measure_traffic(SECOND / 4);
+            }
             println!("steady state: {}", run.measure_traffic(SECOND));
             run.crash_machines();
             println!("first second after the failures: {}", run.measure_traffic(SECOND));

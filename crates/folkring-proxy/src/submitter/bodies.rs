@@ -6,6 +6,7 @@
 //!
 //! The leader orders a body after two of three syncs, so the proxy keeps it as a further copy until its entry is stable.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use folkring_book::Revision;
@@ -72,23 +73,40 @@ impl Default for BodySender {
     }
 }
 
+/// Returns the index of the stripe of `proxy` among `stripe_count`, and how many proxies have taken that stripe before it.
+/// The proxies with the most write gateways choose first, and each takes the stripe with the fewest so far.
+fn select_stripe(map: &ClusterMap, proxy: NodeId, stripe_count: usize) -> (usize, usize) {
+    let mut gateway_counts = BTreeMap::from_iter(map.list_nodes(Role::Proxy).map(|proxy| (proxy, 0_usize)));
+    for gateway in map.list_write_gateways() {
+        let target = map.nodes[&gateway].request_targets.first();
+        target.and_then(|target| gateway_counts.get_mut(target)).into_iter().for_each(|count| *count += 1);
+    }
+    let mut proxies = Vec::from_iter(gateway_counts);
+    proxies.sort_by_key(|&(_, gateway_count)| Reverse(gateway_count));
+    // The gateways and the proxies of each stripe.
+    let mut loads = vec![(0, 0); stripe_count];
+    for (other, gateway_count) in proxies {
+        let Some((index, load)) = loads.iter_mut().enumerate().min_by_key(|(_, load)| **load) else { break };
+        if other == proxy {
+            return (index, load.1);
+        }
+        *load = (load.0 + gateway_count, load.1 + 1);
+    }
+    (0, 0)
+}
+
 /// The proxies of a stripe prefer the same carrier, so that the leader receives one message per stripe and tick.
 fn list_routes(map: &ClusterMap, proxy: NodeId) -> Vec<Route> {
     let stripe_ids = Vec::from_iter(map.list_stripes(ServiceState::Open));
-    let mut proxies = Vec::from_iter(map.list_nodes(Role::Proxy));
-    proxies.sort_by_key(|proxy| map.layout().standby_proxies.contains(proxy));
-    let rank = proxies.iter().position(|&other| other == proxy).unwrap_or(0);
-    // The proxies of one stripe have different second stripes, which divides the load of a stripe that fails.
     let count = stripe_ids.len();
-    let offsets = [0, 1 + rank / count.max(1) % count.saturating_sub(1).max(1)];
-    let carriers = offsets.into_iter().take(count).flat_map(|offset| {
-        let stripe_id = stripe_ids[(rank + offset) % count];
-        let mut servers = map.wide().stripes[&stripe_id].servers;
-        let first_index = usize::from(stripe_id.0) % servers.len();
-        servers.rotate_left(first_index);
-        servers.map(Route::Carrier)
-    });
-    carriers.chain([Route::Inline]).collect()
+    let (index, rank) = select_stripe(map, proxy, count);
+    // The proxies of one stripe have different second stripes, which divides the load of a stripe that fails.
+    let offsets = [0, 1 + rank % count.saturating_sub(1).max(1)];
+    let carriers = offsets
+        .into_iter()
+        .take(count)
+        .flat_map(|offset| map.list_carriers(stripe_ids[(index + offset) % count]));
+    carriers.map(Route::Carrier).chain([Route::Inline]).collect()
 }
 
 pub(super) fn build_certify(header: BodyHeader, candidates: bytes::Bytes) -> Message {
@@ -272,5 +290,26 @@ impl BodySender {
             self.selector.get_silence_start_us().map(|start_us| Instant(start_us).max(self.probed_at));
         self.selector.get_current() == Some(Route::Inline)
             || silent_since.is_some_and(|time| context.now >= time + context.settings.stream_timeout() / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_topology::{TopologyOptions, plan_cluster};
+
+    use super::*;
+
+    #[test]
+    fn stripes_get_equally_many_gateways_from_unequal_proxies() {
+        let mut options = TopologyOptions::default();
+        (options.plan.proxy_count, options.plan.write_gateway_count) = (Some(3), Some(6));
+        options.wide_plan.stripe_count = Some(2);
+        let mut map = plan_cluster(vec![Default::default(); 100], &options).unwrap();
+        let proxies = Vec::from_iter(map.list_nodes(Role::Proxy));
+        for (gateway, proxy_index) in map.list_write_gateways().into_iter().zip([0, 0, 0, 1, 2, 2]) {
+            map.nodes.get_mut(&gateway).unwrap().request_targets = vec![proxies[proxy_index]];
+        }
+        let carriers = [0, 1, 2].map(|proxy_index| list_routes(&map, proxies[proxy_index])[0]);
+        assert!(carriers[0] != carriers[1] && carriers[1] == carriers[2], "{carriers:?}");
     }
 }

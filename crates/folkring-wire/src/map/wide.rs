@@ -116,6 +116,13 @@ impl ClusterMap {
         self.sort_by_zone_distance(node_id, servers.to_vec())
     }
 
+    /// The servers of a stripe in the map, in the order in which proxies prefer them as carriers.
+    pub fn list_carriers(&self, stripe_id: StripeId) -> [NodeId; REPLICA_COUNT] {
+        let mut servers = self.wide().stripes[&stripe_id].servers;
+        servers.rotate_left(usize::from(stripe_id.0) % REPLICA_COUNT);
+        servers
+    }
+
     /// The partition that answers lookups of `slot`: an open one, or without those a draining one.
     pub fn find_partition(&self, slot: Slot) -> Option<PartitionId> {
         [ServiceState::Open, ServiceState::Draining].into_iter().find_map(|state| {
