@@ -272,8 +272,8 @@ impl Certifier {
         } = batch;
         batch.member_keys.into_iter().for_each(|key| self.window.record_id(key));
         let (log_time, time_jump) = (conditions.times.log_time, conditions.times.jump);
-        let outcomes =
-            Outcomes { previous_revision, log_time, time_jump, exceptions: self.outcomes.take_bytes() };
+        let [exceptions, failures] = self.outcomes.take_bytes();
+        let outcomes = Outcomes { previous_revision, log_time, time_jump, exceptions, failures };
         CertifiedBatch { outcomes, shard_revisions, candidate_count, revalidation_count }
     }
 }

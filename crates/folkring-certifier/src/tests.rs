@@ -66,7 +66,7 @@ impl Fixture {
         let keyed = self
             .key_certifier
             .certify_keys(&extract_keys(candidates, conditions.times.clock_time), &conditions);
-        append_transactions(&mut self.key_transactions, candidates, &keyed.outcomes);
+        append_transactions(&mut self.key_transactions, candidates, &keyed.outcomes.without_failures());
         assert_eq!(self.key_transactions.as_bytes(), self.transactions.as_bytes());
         assert_eq!(keyed.shard_revisions, whole.shard_revisions);
         self.last_batch = (candidates.to_vec(), whole.outcomes);
@@ -270,7 +270,7 @@ fn inherited_terms_do_not_multiply_the_size_of_a_batch() {
     let is_revalidated = |verdict: &Verdict| matches!(verdict, Verdict::Revalidate { .. });
     let verdicts = fixture.certify_batch(&small_edits.take_bytes());
     assert!(!is_revalidated(&verdicts[0]) && is_revalidated(verdicts.last().unwrap()));
-    assert!(fixture.transactions.as_bytes().len() + fixture.last_batch.1.exceptions.len() < 1 << 20);
+    assert!(fixture.transactions.as_bytes().len() + fixture.last_batch.1.count_bytes() < 1 << 20);
 }
 
 #[test]

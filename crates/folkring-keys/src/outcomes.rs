@@ -1,12 +1,18 @@
 //! The bytes of the leader's decisions. A candidate that commits against its validated states takes none.
 //!
+//! A *failure* is a candidate that takes no revision because of its decision. Most exceptions are failures. Their details stay
+//! out of the order, which every sequencer and log server receives.
+//!
 //! ```text
-//! exceptions = (usual_count head [offer_index | refusal] update* [terms])* usual_count
+//! exceptions = (count_and_flag [details])* count_and_flag       the usual commits, and whether a failure follows
+//! failures   = details*
+//! details    = head [offer_index | refusal] update* [terms]
 //! update     = index_and_variant (version filled_quantity | state)
 //! ```
 
 use bytes::Bytes;
 use folkring_book::{OfferId, Refusal, Revision, StateOperation};
+use folkring_wire::order::Outcomes;
 
 use crate::candidate::{PartialTerms, ResolvedOffer, Update};
 use crate::offer_codec::{append_state, decode_distance, encode_distance, take_state};
@@ -55,13 +61,14 @@ pub struct Exception<'a> {
     pub has_other_body: bool,
 }
 
-/// Builds the `exceptions` of one batch after another.
+/// Builds the `exceptions` and `failures` of one batch after another.
 #[derive(Default)]
 pub struct OutcomeWriter {
     /// Since the last exception.
     usual_count: u64,
     has_exception: bool,
     values: ValueWriter,
+    failures: ValueWriter,
 }
 
 impl OutcomeWriter {
@@ -74,6 +81,10 @@ impl OutcomeWriter {
     /// `base` is the `previous_revision` of the outcomes.
     #[inline]
     pub fn append_exception(&mut self, base: Revision, decision: Decision, exception: &Exception) {
+        let is_failure =
+            matches!(decision, Decision::Reject { .. } | Decision::Revalidate | Decision::Refuse(_));
+        self.values.append_integers([std::mem::take(&mut self.usual_count) << 1 | u64::from(is_failure)]);
+        let writer = if is_failure { &mut self.failures } else { &mut self.values };
         let (code, offer_index) = match decision {
             Decision::Commit => (COMMIT, None),
             Decision::Reject { offer_index } => (REJECT, Some(offer_index)),
@@ -81,17 +92,17 @@ impl OutcomeWriter {
             Decision::Expire { offer_index } => (EXPIRE, Some(offer_index)),
             Decision::Revalidate => (REVALIDATE, None),
             Decision::Refuse(refusal) => {
-                self.values.append_serialized(&refusal);
+                writer.append_serialized(&refusal);
                 (REFUSE, None)
             }
         };
-        let (writer, has_terms) = (&mut self.values, !exception.inherited_terms.is_empty());
+        let has_terms = !exception.inherited_terms.is_empty();
         let head = code
             | (HAS_TERMS * u64::from(has_terms))
             | (HAS_OTHER_BODY * u64::from(exception.has_other_body))
             | (exception.updates.len() as u64) << UPDATE_COUNT_SHIFT;
         self.has_exception = true;
-        writer.append_integers([std::mem::take(&mut self.usual_count), head]);
+        writer.append_integers([head]);
         writer.append_if(offer_index.is_some(), offer_index.unwrap_or(0) as u64);
         for &(offer_index, offer_id, ref update) in exception.updates {
             let index_value = (offer_index as u64) << 1;
@@ -114,31 +125,48 @@ impl OutcomeWriter {
         }
     }
 
-    /// The result is empty for a batch without candidates.
-    pub fn take_bytes(&mut self) -> Bytes {
-        let mut bytes = Vec::new();
+    /// Returns the exceptions and the failures. Both are empty for a batch without candidates.
+    pub fn take_bytes(&mut self) -> [Bytes; 2] {
         if std::mem::take(&mut self.has_exception) || self.usual_count > 0 {
-            self.values.append_integers([std::mem::take(&mut self.usual_count)]);
-            self.values.move_to(&mut bytes);
+            self.values.append_integers([std::mem::take(&mut self.usual_count) << 1]);
         }
-        bytes.into()
+        [&mut self.values, &mut self.failures].map(|writer| {
+            let mut bytes = Vec::new();
+            if !writer.is_empty() {
+                writer.move_to(&mut bytes);
+            }
+            bytes.into()
+        })
     }
 }
 
 pub(crate) struct OutcomeReader<'a> {
     base: Revision,
     usual_count: u64,
+    /// Whether the candidate after those is a failure.
+    is_failure_next: bool,
     values: ValueReader<'a>,
+    /// `None` in an order.
+    failures: Option<ValueReader<'a>>,
 }
 
 impl<'a> OutcomeReader<'a> {
-    pub fn new(base: Revision, exceptions: &'a [u8]) -> Self {
-        let mut values = ValueReader::new(exceptions);
-        Self { base, usual_count: values.take_integer(), values }
+    pub fn new(outcomes: &'a Outcomes) -> Self {
+        let (base, values) = (outcomes.previous_revision, ValueReader::new(&outcomes.exceptions));
+        let failures = (!outcomes.failures.is_empty()).then(|| ValueReader::new(&outcomes.failures));
+        let mut reader = Self { base, usual_count: 0, is_failure_next: false, values, failures };
+        reader.read_count_and_flag();
+        reader
+    }
+
+    #[inline(always)]
+    fn read_count_and_flag(&mut self) {
+        let value = self.values.take_integer();
+        (self.usual_count, self.is_failure_next) = (value >> 1, value & 1 == 1);
     }
 
     pub fn is_finished(&self) -> bool {
-        self.usual_count == 0
+        self.usual_count == 0 && !self.is_failure_next
     }
 
     /// Passes the next candidate if it has committed against its validated states.
@@ -148,13 +176,27 @@ impl<'a> OutcomeReader<'a> {
     }
 
     /// Applies the next candidate's updates to its `offers`. Returns `None` if it has committed against its validated states,
-    /// and otherwise the decision with the inherited terms.
+    /// and otherwise the decision with the inherited terms. Without the `failures`, each of them counts as `Revalidate`.
     #[inline(always)]
     pub fn take_exception(&mut self, offers: &mut [ResolvedOffer]) -> Option<(Decision, PartialTerms<'a>)> {
         if self.try_skip_usual_commit() {
             return None;
         }
-        let (reader, base) = (&mut self.values, self.base);
+        let reader = if self.is_failure_next { self.failures.as_mut() } else { Some(&mut self.values) };
+        let details = match reader {
+            Some(reader) => Self::take_details(reader, self.base, offers),
+            None => (Decision::Revalidate, PartialTerms::default()),
+        };
+        self.read_count_and_flag();
+        Some(details)
+    }
+
+    #[inline(always)]
+    fn take_details(
+        reader: &mut ValueReader<'a>,
+        base: Revision,
+        offers: &mut [ResolvedOffer],
+    ) -> (Decision, PartialTerms<'a>) {
         let head = reader.take_integer();
         let decision = match head & DECISION_MASK {
             COMMIT => Decision::Commit,
@@ -181,7 +223,6 @@ impl<'a> OutcomeReader<'a> {
         }
         let terms =
             if head & HAS_TERMS != 0 { PartialTerms::take_from(reader) } else { PartialTerms::default() };
-        self.usual_count = reader.take_integer();
-        Some((decision, terms))
+        (decision, terms)
     }
 }

@@ -193,7 +193,7 @@ impl<'a> Resolver<'a> {
     fn new(candidates: &'a [u8], outcomes: &'a Outcomes) -> Self {
         Self {
             candidates: CandidateReader::new(candidates),
-            outcomes: OutcomeReader::new(outcomes.previous_revision, &outcomes.exceptions),
+            outcomes: OutcomeReader::new(outcomes),
             times: ExpiryTimes::new(outcomes.log_time, outcomes.time_jump),
             revision: outcomes.previous_revision,
             offers: Vec::new(),

@@ -34,6 +34,10 @@ impl ValueWriter {
         self.integers.extend_from_slice(&integers);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.integers.is_empty()
+    }
+
     /// It has no branch on `is_present`.
     #[inline(always)]
     pub fn append_if(&mut self, is_present: bool, integer: u64) {

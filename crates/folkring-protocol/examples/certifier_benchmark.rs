@@ -129,7 +129,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
         let (mut generator, mut timer) =
             (Generator { draw_count: 0, loop_count: RIVAL_DISTANCE, version_check }, Timer::default());
         let (mut writer, mut transactions) = (CandidateWriter::default(), TransactionWriter::default());
-        let (mut byte_counts, mut revalidation_count) = ([0; 3], 0);
+        let (mut byte_counts, mut revalidation_count) = ([0; 4], 0);
         // A cache is always at the end of a batch.
         let mut revisions =
             VecDeque::from(vec![START; (1 + lag_ms * CANDIDATES_PER_S / 1_000 / BATCH_SIZE) as usize]);
@@ -153,14 +153,16 @@ fn main() -> Result<(), std::num::ParseIntError> {
             });
             revisions.push_back(certifier.revision());
             revalidation_count += batch.revalidation_count;
-            for (count, bytes) in
-                byte_counts.iter_mut().zip([input, transactions.take_bytes(), batch.outcomes.exceptions])
-            {
-                *count += bytes.len() as u64;
-            }
+            let lengths = [
+                input.len(),
+                transactions.take_bytes().len(),
+                batch.outcomes.count_bytes(),
+                batch.outcomes.exceptions.len(),
+            ];
+            byte_counts.iter_mut().zip(lengths).for_each(|(count, length)| *count += length as u64);
         }
         let divide = |count: u64| count as f64 / (BATCH_COUNT * BATCH_SIZE) as f64;
-        let [input, log, outcomes] = byte_counts.map(divide);
+        let [input, log, outcomes, order] = byte_counts.map(divide);
         println!(
             "{}, window_entries {window_entries}, lag_ms {lag_ms}: {:.2}% committed, {:.3}% revalidated",
             if uses_keys { "keys" } else { "inline" },
@@ -168,7 +170,7 @@ fn main() -> Result<(), std::num::ParseIntError> {
             100.0 * divide(revalidation_count),
         );
         println!(
-            "  bytes per candidate: {input:.1} to the leader, {log:.1} of log, {outcomes:.1} of outcomes"
+            "  bytes per candidate: {input:.1} to the leader, {log:.1} of log, {outcomes:.1} of outcomes, {order:.1} in an order"
         );
         timer.print_medians();
     }

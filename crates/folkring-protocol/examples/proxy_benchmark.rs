@@ -287,7 +287,7 @@ impl Benchmark {
                 let CertifiedBatch { outcomes, shard_revisions, .. } =
                     self.certifier.certify_candidates(&candidates, &conditions, transactions);
                 self.count_bytes("candidates", &candidates);
-                self.count_bytes("verdicts", &outcomes.exceptions);
+                self.count_bytes("verdicts", &[&outcomes.exceptions[..], &outcomes.failures].concat());
                 self.append_entry(transactions.take_bytes());
                 let durability = Durability {
                     map_version: map.version,

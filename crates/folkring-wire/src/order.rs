@@ -58,8 +58,21 @@ pub struct Outcomes {
     /// That of the batch's entry.
     pub log_time: UnixMillis,
     pub time_jump: Option<TimeJump>,
-    /// Describes each candidate that has not simply committed against its validated states.
+    /// Describes each candidate that has not simply committed against its validated states, but only marks a failure.
     pub exceptions: Bytes,
+    /// Why each failure has no transaction. Only the proxy needs that, so an order has none.
+    pub failures: Bytes,
+}
+
+impl Outcomes {
+    pub fn count_bytes(&self) -> usize {
+        self.exceptions.len() + self.failures.len()
+    }
+
+    /// The part that determines the transactions.
+    pub fn without_failures(&self) -> Self {
+        Self { failures: Bytes::new(), ..self.clone() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -60,7 +60,7 @@ fn run_batches(
             Some(keys) => certifier.certify_keys(keys, &conditions),
             None => certifier.certify_candidates(&candidates, &conditions, &mut transactions),
         };
-        append_transactions(&mut repeated, &candidates, &batch.outcomes);
+        append_transactions(&mut repeated, &candidates, &batch.outcomes.without_failures());
         assert!(keys.is_some() || transactions.as_bytes() == repeated.as_bytes(), "seed {seed}");
 
         let (mut reader, mut shard_revisions) =

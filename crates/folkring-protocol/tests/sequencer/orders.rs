@@ -131,6 +131,21 @@ fn order_names_the_bodies_with_transactions_around_an_inline_batch() {
 }
 
 #[test]
+fn order_omits_the_failures_that_the_verdicts_have() {
+    let group = &mut start_group();
+    let certify = group.build_certify(0, [1, 1, 2].map(|id| encode_post(id, 0, Revision(0))).concat());
+    let body = build_body(group, 0, &certify);
+    group.send_message(0, build_message(OPEN_STRIPE, &body));
+    let order = Order::decode(&collect_entries(group, Revision(2)).last().unwrap().transactions).unwrap();
+    group.run_for(100);
+    let [Message::Verdicts(reply)] = &take_carried_replies(group)[..] else {
+        panic!("one reply is expected")
+    };
+    assert!(!reply.outcomes.failures.is_empty() && order.bodies[0].outcomes.failures.is_empty());
+    assert_eq!(order.bodies[0].outcomes.exceptions, reply.outcomes.exceptions);
+}
+
+#[test]
 fn hedged_batch_is_certified_once_and_answered_once_on_each_route() {
     let group = &mut start_group();
     let post = group.build_post(0, 0);

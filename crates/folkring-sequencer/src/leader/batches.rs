@@ -93,12 +93,12 @@ impl Leader {
         let (Content::Candidates(bytes) | Content::Keys { keys: bytes, .. }) = &content;
         context.add_to_counter("sequencer_candidates", candidate_count);
         context.add_to_counter("sequencer_candidate_bytes", bytes.len() as u64);
-        context.add_to_counter("sequencer_verdict_bytes", outcomes.exceptions.len() as u64);
+        context.add_to_counter("sequencer_verdict_bytes", outcomes.count_bytes() as u64);
         context.add_to_counter("sequencer_revalidations", revalidation_count);
         let transaction_count = self.certifier.revision().0 - outcomes.previous_revision.0;
         if let (Content::Keys { stripe_id, name, .. }, 1..) = (content, transaction_count) {
             context.count_event("sequencer_ordered_bodies");
-            let (batch_name, outcomes) = (header.batch_name, outcomes.clone());
+            let (batch_name, outcomes) = (header.batch_name, outcomes.without_failures());
             self.next_entry.append_body(OrderedBody {
                 stripe_id,
                 name,

@@ -201,11 +201,10 @@ pub fn append_request_id(buffer: &mut Vec<u8>, request_id: &RequestId) {
 }
 
 #[inline(always)]
-pub fn append_wants(buffer: &mut Vec<u8>, wants: &[Want]) {
-    append_varints(buffer, [wants.len() as u64]);
-    for want in wants {
-        append_varints(buffer, [want.good.0.into(), want.limit_give, want.limit_receive]);
-    }
+pub fn append_wants(buffer: &mut Vec<u8>, wants: &Wants) {
+    let [want] = wants[..] else { return append_value(buffer, wants) };
+    buffer.push(1);
+    append_varints(buffer, [want.good.0.into(), want.limit_give, want.limit_receive]);
 }
 
 #[inline(always)]
