@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use folkring_wire::map::REPLICA_COUNT;
 use folkring_wire::{ClusterMap, NodeId, Role};
 
 use crate::RoleCounts;
@@ -85,6 +86,19 @@ fn select_nodes(
     for index in indexes {
         let holder = selected[index];
         if let Some(holder) = holder {
+            let is_retired = map.retired_machines.contains_key(&map.nodes[&holder].machine_id);
+            // Comparing it with every spare would take most of a run on 1,000 machines.
+            let is_zone_even = || {
+                let zone_count = zone_counts[&map.get_zone(holder)];
+                (0..REPLICA_COUNT as u8)
+                    .all(|zone| zone_count <= 1 + zone_counts.get(&Some(zone)).unwrap_or(&0))
+            };
+            if !is_retired
+                && get_fitness(holder).condition != Condition::Impaired
+                && (!evens_zones || is_zone_even())
+            {
+                continue;
+            }
             spares.insert(holder);
             *zone_counts.entry(map.get_zone(holder)).or_default() -= 1;
         }
