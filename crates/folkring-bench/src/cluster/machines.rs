@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use folkring_book::OfferId;
 use folkring_deployment::directory::ClusterDirectory;
-use folkring_deployment::fetch_cluster_status;
 use folkring_deployment::local::{self, LocalCluster};
+use folkring_deployment::{fetch_cluster_status, restart_machines};
 use folkring_host::status::{ClusterStatus, MachineStatus};
+use folkring_wire::MachineId;
 use parking_lot::Mutex;
 
 use super::fault_socket::request_fault;
@@ -135,7 +137,7 @@ impl Servers for ClusterMachines {
         if fault.kind == FaultKind::Destroy {
             self.destroyed_machine_ids.lock().extend(machine_ids);
         }
-        if let Some(path) = &self.fault_socket {
+        if let Some(path) = self.fault_socket.as_ref().filter(|_| fault.kind != FaultKind::Restart) {
             return request_fault(path, Some(fault), machine_ids);
         }
         let local_fault = match fault.kind {
@@ -148,6 +150,11 @@ impl Servers for ClusterMachines {
             FaultKind::Partition => local::Fault::Partition,
             FaultKind::OneWayPartition => local::Fault::OneWayPartition,
             FaultKind::Destroy => local::Fault::Destroy,
+            FaultKind::Restart => {
+                let machine_ids = Vec::from_iter(machine_ids.iter().copied().map(MachineId));
+                let timeout = Duration::from_secs_f64(fault.duration_s);
+                return restart_machines(&self.directory, &machine_ids, timeout, |_| {}).map(drop);
+            }
         };
         self.get_local()?.inject_fault(machine_ids, local_fault)
     }

@@ -29,6 +29,7 @@ pub(super) fn inject_fault(
         .select_targets(fault, random_value)
         .with_context(|| format!("cannot select the target of {description}"))?;
     sleep_until(start_us);
+    let started_at = std::time::Instant::now();
     context.progress.set_faulted_offers(targets.offer_filter);
     servers
         .start_fault(fault, &targets.machine_ids)
@@ -36,7 +37,10 @@ pub(super) fn inject_fault(
     context
         .options
         .print_progress(format_args!("fault: {description} on machines {:?}", targets.machine_ids));
-    if fault.kind != FaultKind::Destroy {
+    if fault.kind == FaultKind::Restart {
+        let duration_s = started_at.elapsed().as_secs_f64();
+        context.options.print_progress(format_args!("fault: {description} took {duration_s:.1} s"));
+    } else if fault.kind != FaultKind::Destroy {
         sleep_until((start_us + seconds_to_us(fault.duration_s)).min(schedule.measured_us.end));
         servers.end_fault(&targets.machine_ids).with_context(|| format!("cannot end {description}"))?;
     }

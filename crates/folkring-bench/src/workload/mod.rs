@@ -221,6 +221,8 @@ pub enum FaultKind {
     Partition,
     OneWayPartition,
     Destroy,
+    /// `folkring cluster restart` of the targets.
+    Restart,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
