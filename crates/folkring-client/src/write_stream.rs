@@ -1,7 +1,8 @@
 //! One `StreamWrites` call on a connection of its own, which closes when the value is dropped.
 //!
 //! A call keeps the token with which it began. So after the token has changed, the call is finished and another follows.
-//! No write is in flight on both, because a token of another subject would commit it twice.
+//! No write is in flight on both, because a token of another subject would commit it twice. A call is also finished when
+//! its gateway stops. A following one reaches another gateway if the endpoint is a load balancer.
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
@@ -29,6 +30,8 @@ pub(crate) struct WriteStream {
     token: AsciiMetadataValue,
     /// While this call finishes: the tokens and batches of the following ones.
     next_calls: VecDeque<(AsciiMetadataValue, Vec<v1::WriteBatch>)>,
+    /// The gateway has asked for the end of this call.
+    is_closing: bool,
     events: BoxStream<'static, Result<StreamEvent>>,
     sender: UnboundedSender<v1::WriteBatch>,
     /// No batch is transmitted before the gateway accepts the call, so a failure to open it is a refusal.
@@ -71,6 +74,7 @@ impl WriteStream {
             endpoint: endpoint.to_owned(),
             token,
             next_calls: VecDeque::new(),
+            is_closing: false,
             events: call.try_flatten_stream().boxed(),
             sender,
             batches_before_open: Some(Vec::new()),
@@ -78,7 +82,7 @@ impl WriteStream {
     }
 
     pub fn send_batch(&mut self, batch: v1::WriteBatch, token: &AsciiMetadataValue) {
-        if self.next_calls.back().map_or(&self.token, |call| &call.0) != token {
+        if self.next_calls.back().map_or(self.is_closing || self.token != token, |call| call.0 != token) {
             self.next_calls.push_back((token.clone(), Vec::new()));
             if self.batches_before_open.is_none() {
                 self.sender.close_channel();
@@ -98,7 +102,8 @@ impl WriteStream {
                 for batch in self.batches_before_open.take().into_iter().flatten() {
                     drop(self.sender.unbounded_send(batch));
                 }
-                if !self.next_calls.is_empty() {
+                self.is_closing |= matches!(&event, StreamEvent::Results(batch) if batch.is_closing);
+                if self.is_closing || !self.next_calls.is_empty() {
                     self.sender.close_channel();
                 }
                 event

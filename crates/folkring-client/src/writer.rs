@@ -239,6 +239,9 @@ impl Writer {
             StreamEvent::Opened => self.scheduler.handle_open(gateway.index),
             StreamEvent::Results(batch) => {
                 self.pool.statistics.result_message_count.fetch_add(1, Relaxed);
+                if batch.is_closing {
+                    self.scheduler.selector.handle_failure(gateway.index, now_us);
+                }
                 if let Some(v1::TickFeedback { tick_us, send_deadline_us }) = batch.tick_feedback {
                     self.scheduler.pacer.handle_feedback(tick_us.into(), send_deadline_us);
                 }

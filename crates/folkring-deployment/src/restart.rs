@@ -1,11 +1,20 @@
 //! Restarting a cluster without an outage, which loads a new binary, bundle or settings.
+//!
+//! The machines restart in the waves of [`plan_restart_wave`], each only when every machine is ready. The command keeps no state:
+//! a supervisor completes its restart without it, so it can be interrupted and repeated at any time.
 
-use std::collections::BTreeSet;
+mod waves;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
-use folkring_wire::MachineId;
+use anyhow::{Result, anyhow, bail, ensure};
+use folkring_host::installation::{get_invoked_path, select_executable};
+use folkring_host::operator::{Operator, find_leader};
+use folkring_host::readiness::{MachineReadiness, fetch_readiness};
+use folkring_wire::{MachineId, NodeId};
 
+use self::waves::plan_restart_wave;
 use crate::directory::ClusterDirectory;
 use crate::local::{LocalCluster, LocalClusterOptions};
 use crate::status::fetch_cluster_status;
@@ -14,22 +23,31 @@ use crate::upgrade::{HOST_UPGRADE_STEPS, check_wire_versions};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that is starting answers within this time, although it may not be healthy yet.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A machine that was ready before a longer wait for the others is asked again.
+const MAX_READINESS_AGE: Duration = Duration::from_secs(2);
+/// The restart stops early when a restarted node has exited this often in a row.
+const MAX_FAILURE_COUNT: u32 = 5;
+const MAX_LISTED_PROBLEM_COUNT: usize = 10;
 
-/// Restarts one machine at a time: those in `machine_ids`, or all if it is empty. Each restart begins only
-/// when every node is healthy. `timeout` limits each wait. A local cluster with another wire version restarts all at once.
+type Problems = BTreeMap<MachineId, String>;
+
+#[derive(serde::Serialize)]
+pub struct RestartWave {
+    pub machine_ids: Vec<MachineId>,
+    /// From the request until every machine of the cluster was ready again.
+    pub duration_s: f64,
+}
+
+/// Restarts the machines in `machine_ids`, or all if it is empty. `timeout` limits each wait. A local cluster with another wire
+/// version restarts all at once, without a wave.
 pub fn restart_machines(
     directory: &ClusterDirectory,
     machine_ids: &[MachineId],
     timeout: Duration,
     mut report_restart: impl FnMut(MachineId),
-) -> Result<()> {
-    let wait_for_cluster = || {
-        wait_until(timeout, || {
-            let status = fetch_cluster_status(directory)?;
-            Ok((!status.is_healthy())
-                .then(|| format!("the cluster is not healthy\n{}", status.describe_problems(20))))
-        })
-    };
+) -> Result<Vec<RestartWave>> {
+    let mut restart =
+        Restart { directory, operator: directory.open_operator()?.with_long_timeout(), timeout };
     let map = directory.read_map()?;
     if !map.is_local {
         wait_until(timeout.min(SILENCE_TIMEOUT), || {
@@ -44,53 +62,188 @@ pub fn restart_machines(
         LocalCluster::open(directory.clone())?.stop()?;
         LocalCluster::start(directory.clone(), &LocalClusterOptions::default())?;
         map.machines.keys().copied().for_each(report_restart);
-        return wait_for_cluster();
+        restart.wait_until_ready(&[])?;
+        return Ok(Vec::new());
     }
-    wait_for_cluster()?;
-    let map = directory.read_map()?;
+    restart.operator.refresh_map()?;
+    let map = restart.operator.map().clone();
     machine_ids
         .iter()
         .try_for_each(|&machine_id| directory.get_machine(machine_id).check_membership(&map))?;
-    for &machine_id in map.machines.keys().filter(|id| machine_ids.is_empty() || machine_ids.contains(id)) {
-        restart_machine(directory, machine_id, timeout)?;
-        wait_for_cluster()?;
-        report_restart(machine_id);
+    let is_selected = |machine_id: &MachineId| machine_ids.is_empty() || machine_ids.contains(machine_id);
+    let mut pending = BTreeSet::from_iter(map.machines.keys().copied().filter(is_selected));
+    // A machine that a faulty binary or setting keeps from becoming ready needs a restart to get the correction.
+    let is_single_wave = plan_restart_wave(&map, &pending, None).len() == pending.len();
+    let mut machines = restart.wait_until_ready(if is_single_wave { machine_ids } else { &[] })
+        .map_err(|error| anyhow!("no machine was restarted: {error:#}\nRepair or remove those machines, or restart only them by their ids."))?;
+    restart
+        .check_installations(&pending, &machines)
+        .map_err(|error| anyhow!("no machine was restarted: {error:#}"))?;
+    let mut waves = Vec::new();
+    loop {
+        let leader = find_leader(&restart.operator.fetch_sequencer_views()?);
+        let (wave, start) = (plan_restart_wave(restart.operator.map(), &pending, leader), Instant::now());
+        if wave.is_empty() {
+            return Ok(waves);
+        }
+        pending.retain(|machine_id| !wave.contains(machine_id));
+        machines = (restart.restart_wave(&wave, &machines).and_then(|()| restart.wait_until_ready(&[])))
+            .map_err(|error| {
+                anyhow!(
+                    "the restart stopped in wave {}: {error:#}\n{}",
+                    waves.len() + 1,
+                    describe_remainder(&pending)
+                )
+            })?;
+        wave.iter().copied().for_each(&mut report_restart);
+        waves.push(RestartWave { machine_ids: wave, duration_s: start.elapsed().as_secs_f64() });
     }
-    Ok(())
 }
 
-/// The controller can add and remove nodes meanwhile, so each poll takes them from the current map. The leader's view
-/// could still show the old processes as healthy, so the nodes are asked directly.
-fn restart_machine(directory: &ClusterDirectory, machine_id: MachineId, timeout: Duration) -> Result<()> {
-    let mut old_incarnations = BTreeSet::new();
-    wait_until(timeout, || {
-        let mut operator = directory.open_operator()?;
-        operator.refresh_map()?;
-        let operator = operator.with_long_timeout();
-        let nodes = Vec::from_iter(directory.get_machine(machine_id).list_nodes(operator.map()));
-        let reports = operator.fetch_reports(nodes.iter().map(|&(node_id, _)| node_id))?;
-        if old_incarnations.is_empty() {
-            old_incarnations.extend(reports.values().map(|report| report.incarnation));
-        }
-        let old_node = reports.iter().find(|(_, report)| old_incarnations.contains(&report.incarnation));
-        if let Some((&node_id, _)) = old_node {
-            operator.request_restart(node_id)?;
-            return Ok(Some(format!("machine {machine_id} has not restarted")));
-        }
-        let healthy_count = reports.values().filter(|report| report.status.role.is_healthy).count();
-        Ok((healthy_count < nodes.len())
-            .then(|| format!("machine {machine_id} has not recovered from its restart")))
-    })
+fn describe_remainder(pending: &BTreeSet<MachineId>) -> String {
+    if pending.is_empty() {
+        return "That was the last wave.".to_owned();
+    }
+    let ids = Vec::from_iter(pending.iter().map(MachineId::to_string)).join(" ");
+    format!(
+        "When the cluster is healthy, repeat the command, or restart only the rest with `folkring cluster restart {ids}`."
+    )
 }
 
-/// Polls until `find_problem` finds none.
+/// Any answering node can speak for its machine.
+fn select_contact(machine: &MachineReadiness) -> Option<NodeId> {
+    machine.replies.keys().next().copied()
+}
+
+struct Restart<'a> {
+    directory: &'a ClusterDirectory,
+    operator: Operator,
+    timeout: Duration,
+}
+
+impl Restart<'_> {
+    /// The controller can add and remove nodes and machines meanwhile, so each poll first updates the map.
+    fn poll_machines(
+        &mut self,
+        is_selected: impl Fn(&MachineId) -> bool,
+    ) -> Result<BTreeMap<MachineId, MachineReadiness>> {
+        self.operator.refresh_map()?;
+        fetch_readiness(&self.operator, self.operator.map().machines.keys().copied().filter(is_selected))
+    }
+
+    /// Returns the replies of all machines. Those in `exempt_ids` only have to answer.
+    fn wait_until_ready(
+        &mut self,
+        exempt_ids: &[MachineId],
+    ) -> Result<BTreeMap<MachineId, MachineReadiness>> {
+        let (mut machines, mut problems, mut polled_at) = (BTreeMap::new(), Problems::new(), None::<Instant>);
+        wait_until(self.timeout, || {
+            let is_outdated = polled_at.is_none_or(|time| time.elapsed() > MAX_READINESS_AGE);
+            let replies =
+                self.poll_machines(|machine_id| is_outdated || problems.contains_key(machine_id))?;
+            polled_at = if is_outdated { Some(Instant::now()) } else { polled_at };
+            problems = (replies.iter())
+                .filter(|(machine_id, machine)| {
+                    !exempt_ids.contains(machine_id) || machine.replies.is_empty()
+                })
+                .filter_map(|(&machine_id, machine)| {
+                    Some((machine_id, machine.find_problem(self.operator.map())?))
+                })
+                .collect();
+            machines.extend(replies);
+            Ok(self.describe_problems("the cluster is not healthy", &problems))
+        })?;
+        Ok(machines)
+    }
+
+    fn check_installations(
+        &self,
+        machine_ids: &BTreeSet<MachineId>,
+        machines: &BTreeMap<MachineId, MachineReadiness>,
+    ) -> Result<()> {
+        let contacts = BTreeMap::from_iter(
+            machine_ids.iter().filter_map(|id| Some((select_contact(machines.get(id)?)?, *id))),
+        );
+        if self.operator.map().is_local {
+            let executable = get_invoked_path()?;
+            contacts
+                .values()
+                .try_for_each(|&id| select_executable(&self.directory.get_machine(id), &executable))?;
+        }
+        let mut results = self.operator.check_restarts(contacts.keys().copied().collect())?;
+        let problems = contacts.iter().filter_map(|(node_id, &machine_id)| {
+            Some((machine_id, results.remove(node_id).unwrap_or_else(|| Err("no answer".to_owned())).err()?))
+        });
+        self.describe_problems("not every machine could start again", &problems.collect())
+            .map_or(Ok(()), |text| Err(anyhow!(text)))
+    }
+
+    /// Returns when each machine of `wave` is ready under a supervisor other than the one in `previous`.
+    fn restart_wave(
+        &mut self,
+        wave: &[MachineId],
+        previous: &BTreeMap<MachineId, MachineReadiness>,
+    ) -> Result<()> {
+        let previous_replies =
+            wave.iter().filter_map(|id| previous.get(id)).flat_map(|machine| machine.replies.values());
+        let old_ids = BTreeSet::from_iter(previous_replies.map(|reply| reply.supervisor_id));
+        let mut problems = Problems::from_iter(wave.iter().map(|&machine_id| (machine_id, String::new())));
+        let mut inspected_at = Instant::now();
+        wait_until(self.timeout, || {
+            let (machines, mut contacts) =
+                (self.poll_machines(|machine_id| problems.contains_key(machine_id))?, Vec::new());
+            problems.clear();
+            for (machine_id, machine) in machines {
+                let is_old = machine.replies.values().any(|reply| old_ids.contains(&reply.supervisor_id));
+                contacts.extend(select_contact(&machine).filter(|_| is_old));
+                let problem = match is_old {
+                    true => Some("it has not restarted; see its supervisor.log".to_owned()),
+                    false => machine.find_problem(self.operator.map()),
+                };
+                problems.extend(problem.map(|problem| (machine_id, problem)));
+            }
+            self.operator.request_restarts(contacts, old_ids.iter().copied().collect())?;
+            if inspected_at.elapsed() > SILENCE_TIMEOUT {
+                inspected_at = Instant::now();
+                self.check_node_exits(&problems)?;
+            }
+            Ok(self.describe_problems("not every restarted machine is ready", &problems))
+        })
+    }
+
+    fn check_node_exits(&self, problems: &Problems) -> Result<()> {
+        let status = fetch_cluster_status(self.directory)?;
+        let exits = status.machines.iter().filter_map(|machine| {
+            let machine_id = Some(MachineId(machine.machine_id)).filter(|id| problems.contains_key(id))?;
+            let node =
+                machine.nodes.iter().find(|node| !node.healthy && node.failure_count >= MAX_FAILURE_COUNT)?;
+            Some((machine_id, format!("{} {}: {}", node.job, node.node_id, node.last_error.as_deref()?)))
+        });
+        self.describe_problems("restarted nodes keep exiting", &exits.collect())
+            .map_or(Ok(()), |text| Err(anyhow!(text)))
+    }
+
+    fn describe_problems(&self, headline: &str, problems: &Problems) -> Option<String> {
+        let lines = problems.iter().take(MAX_LISTED_PROBLEM_COUNT).map(|(machine_id, problem)| {
+            let host =
+                self.operator.map().machines.get(machine_id).map_or("removed", |spec| &spec.address.host);
+            format!("\nmachine {machine_id} ({host}): {problem}")
+        });
+        let omitted_count = problems.len().saturating_sub(MAX_LISTED_PROBLEM_COUNT);
+        let omission = if omitted_count > 0 { format!("\nand {omitted_count} more") } else { String::new() };
+        (!problems.is_empty()).then(|| format!("{headline}{}{omission}", String::from_iter(lines)))
+    }
+}
+
+/// Polls until `find_problem` finds none. A poll of many machines is expensive, so polling takes at most half of the time.
 fn wait_until(timeout: Duration, mut find_problem: impl FnMut() -> Result<Option<String>>) -> Result<()> {
     let start = Instant::now();
-    while let Some(problem) = find_problem()? {
+    loop {
+        let poll_start = Instant::now();
+        let Some(problem) = find_problem()? else { return Ok(()) };
         if start.elapsed() > timeout {
-            bail!("the restart stopped after waiting {timeout:?}: {problem}");
+            bail!("after {timeout:?}, {problem}");
         }
-        std::thread::sleep(POLL_INTERVAL);
+        std::thread::sleep(poll_start.elapsed().clamp(POLL_INTERVAL, 10 * POLL_INTERVAL));
     }
-    Ok(())
 }

@@ -12,6 +12,7 @@ use folkring_api::v1::{self, Reason};
 use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_host::machine::Machine;
 use folkring_host::operator::Operator;
+use folkring_host::readiness::probe_own_machine;
 use folkring_host::status::Observation;
 use futures::future::{Either, maybe_done, select};
 use tokio::sync::Mutex;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::Service;
 use crate::auth::Caller;
+use crate::core_link::withdrawal::{Phase, create_stopping_error};
 use crate::error::{ApiError, ApiResult};
 
 /// Longer than an election, and shorter than the timeouts of the console and of Prometheus.
@@ -26,20 +28,65 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// A probe that starts after this time without a confirmation is complete at `CONFIRMATION_TIMEOUT`. An earlier one would
 /// compete with the leader's reply on a slow link.
 const PROBE_DELAY: Duration = Duration::from_millis(1_500);
+/// `/readyz` needs no token, so its callers must not be able to keep the machine's nodes busy.
+const MIN_READINESS_INTERVAL: Duration = Duration::from_millis(50);
+
+type SharedResult<T> = Arc<Mutex<Option<(Instant, T)>>>;
 
 pub struct StatusProbe {
     machine: Machine,
     /// The latest result, and when it was complete. It is locked during a probe, which concurrent requests share.
-    result: Arc<Mutex<Option<(Instant, v1::ClusterStatus)>>>,
+    result: SharedResult<v1::ClusterStatus>,
+    /// Like `result`, for the reason why this machine is not ready, and with the start of that probe.
+    readiness: SharedResult<Option<String>>,
 }
 
 impl StatusProbe {
     pub fn new(machine: Machine) -> Self {
-        Self { machine, result: Arc::default() }
+        Self { machine, result: Arc::default(), readiness: Arc::default() }
     }
 }
 
 impl Service {
+    /// Succeeds if this gateway can commit and read.
+    pub async fn check_health(&self) -> ApiResult<()> {
+        self.core.withdrawal.record_health_check();
+        if self.core.withdrawal.has_reached(Phase::Announced) {
+            return Err(create_stopping_error());
+        }
+        let message = "the gateway is waiting for the log, or reaches no proxy";
+        self.core
+            .check_readiness()
+            .await
+            .then_some(())
+            .ok_or_else(|| ApiError::new(Reason::Unavailable, message))
+    }
+
+    /// Like [`Self::check_health`], but every node of this machine must also have caught up.
+    pub async fn check_machine_readiness(&self) -> ApiResult<()> {
+        self.check_health().await?;
+        let requested_at = Instant::now();
+        let mut result = self.status_probe.readiness.clone().lock_owned().await;
+        let problem = match result.clone() {
+            Some((started_at, problem)) if started_at + MIN_READINESS_INTERVAL > requested_at => problem,
+            _ => {
+                let (machine, map) = (self.status_probe.machine.clone(), self.core.view.borrow().map.clone());
+                let started_at = Instant::now();
+                let probe = tokio::task::spawn_blocking(move || {
+                    let problem = probe_own_machine(&machine, map).unwrap_or_else(|error| {
+                        tracing::warn!(error = format!("{error:#}"), "the readiness probe failed");
+                        Some("the gateway cannot ask its nodes".to_owned())
+                    });
+                    result.insert((started_at, problem)).1.clone()
+                });
+                probe.await.unwrap_or_else(|error| Some(error.to_string()))
+            }
+        };
+        problem.map_or(Ok(()), |problem| {
+            Err(ApiError::new(Reason::Unavailable, format!("the machine is not ready: {problem}")))
+        })
+    }
+
     pub async fn get_cluster_status(
         &self,
         caller: &Caller,

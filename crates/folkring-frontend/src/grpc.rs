@@ -19,7 +19,7 @@ use tower::ServiceExt;
 use crate::Service;
 use crate::auth::Caller;
 use crate::background::{STEP_BYTES, Urgency};
-use crate::core_link::CoreView;
+use crate::core_link::withdrawal::Phase;
 use crate::error::ApiResult;
 use crate::feed::FeedFormat;
 use crate::fleets::BufferReservation;
@@ -36,7 +36,7 @@ pub struct Router {
 impl Router {
     pub fn new(service: Arc<Service>) -> Self {
         let (reporter, health_service) = tonic_health::server::health_reporter();
-        tokio::spawn(report_health(reporter, service.core.view.clone()));
+        tokio::spawn(report_health(reporter, service.clone()));
         let configure_reflection = || {
             tonic_reflection::server::Builder::configure()
                 .register_encoded_file_descriptor_set(FILE_DESCRIPTOR_SET)
@@ -67,7 +67,12 @@ impl Router {
                 self.call_method(method, caller, reader).await
             }
             Err(error) if service_name != HEALTH_SERVICE_NAME => Err(error),
-            _ => Ok(self.standard_routes.clone().oneshot(request).await.into_response()),
+            _ => {
+                if service_name == HEALTH_SERVICE_NAME {
+                    self.service.core.withdrawal.record_health_check();
+                }
+                Ok(self.standard_routes.clone().oneshot(request).await.into_response())
+            }
         };
         result.unwrap_or_else(|error| tonic::Status::from(error).into_http())
     }
@@ -153,13 +158,13 @@ impl Router {
                 let request = folkring_api::v1::StreamFeedRequest::decode(request)?;
                 let format = FeedFormat::Grpc(Encoding::parse(request.encoding)?);
                 let frames = service.clone().stream_feed(caller.clone(), request, format).await?;
-                create_response(service.watch_stream(caller, frames))
+                create_response(service.watch_feed(caller, frames))
             }
             "StreamMemberEvents" => {
                 let request = Message::decode(request)?;
                 let events =
                     service.clone().stream_member_events(caller.clone(), request, FeedFormat::COMPACT);
-                create_response(service.watch_stream(caller, events.await?))
+                create_response(service.watch_feed(caller, events.await?))
             }
             _ => tonic::Status::unimplemented(format!("method {method:.80} does not exist")).into_http(),
         })
@@ -190,12 +195,23 @@ async fn create_read_response(
     Ok(reservation.attach_to_response(response, byte_count))
 }
 
-async fn report_health(reporter: HealthReporter, mut view: tokio::sync::watch::Receiver<CoreView>) {
-    view.mark_changed();
-    while view.changed().await.is_ok() {
-        let status = if view.borrow().is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
+async fn report_health(reporter: HealthReporter, service: Arc<Service>) {
+    let set_status = async |is_serving: bool| {
+        let status = if is_serving { ServingStatus::Serving } else { ServingStatus::NotServing };
         for service_name in ["", SERVICE_NAME] {
             reporter.set_service_status(service_name, status).await;
         }
+    };
+    let follow_view = async {
+        let mut view = service.core.view.clone();
+        view.mark_changed();
+        while view.changed().await.is_ok() {
+            let is_ready = view.borrow().is_ready;
+            set_status(is_ready).await;
+        }
+    };
+    tokio::select! {
+        () = follow_view => {}
+        () = service.core.withdrawal.wait_for_phase(Phase::Announced) => set_status(false).await,
     }
 }

@@ -144,7 +144,16 @@ pub fn create_router(service: Arc<Service>) -> Router {
     let routes = list_routes().into_iter().flat_map(|(_, routes)| routes);
     routes
         .fold(crate::console::create_router(), |router, (path, _, handler)| router.route(path, handler))
-        .route("/healthz", get(get_health))
+        .route(
+            "/healthz",
+            get(async |service: SharedService| service.check_health().await.map(create_probe_response)),
+        )
+        .route(
+            "/readyz",
+            get(async |service: SharedService| {
+                service.check_machine_readiness().await.map(create_probe_response)
+            }),
+        )
         .route("/metrics", get(get_gateway_metrics))
         .route("/metrics/cluster", get(get_cluster_metrics))
         .route("/metrics/targets", create_discovery_route(ScrapeScope::Gateway))
@@ -305,7 +314,7 @@ async fn stream_changes(
     let mut request = v1::StreamFeedRequest { include_client_references: true, ..decode_query(&uri)? };
     request.after_revision = parse_last_event_id(&headers)?.or(request.after_revision);
     let events = service.clone().stream_feed(caller.clone(), request, FeedFormat::ServerSentEvents).await?;
-    Ok(create_event_response(service.watch_stream(caller, events)))
+    Ok(create_event_response(service.watch_feed(caller, events)))
 }
 
 async fn stream_member_events(
@@ -319,7 +328,7 @@ async fn stream_member_events(
     apply_path_id(&uri, "member_id", &mut request.member_id)?;
     request.after_revision = parse_last_event_id(&headers)?.or(request.after_revision);
     let events = service.clone().stream_member_events(caller.clone(), request, FeedFormat::ServerSentEvents);
-    Ok(create_event_response(service.watch_stream(caller, events.await?)))
+    Ok(create_event_response(service.watch_feed(caller, events.await?)))
 }
 
 /// An event source that reconnects repeats its URL and adds the id of the last event.
@@ -339,14 +348,8 @@ fn create_event_response(events: impl Stream<Item = ApiResult<Bytes>> + Send + '
     (headers, Body::from_stream(events)).into_response()
 }
 
-async fn get_health(service: SharedService) -> ApiResult<Response> {
-    if !service.core.check_readiness().await {
-        return Err(ApiError::new(
-            Reason::Unavailable,
-            "the gateway is waiting for the log, or reaches no proxy",
-        ));
-    }
-    Ok(create_json_response(StatusCode::OK, &serde_json::json!({ "status": "SERVING" })))
+fn create_probe_response((): ()) -> Response {
+    create_json_response(StatusCode::OK, &serde_json::json!({ "status": "SERVING" }))
 }
 
 const METRICS_HEADERS: [(header::HeaderName, &str); 1] =

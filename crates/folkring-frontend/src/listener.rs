@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::response::Response;
 use folkring_host::transport::shaping::shape_client_socket;
 use folkring_host::transport::{limit_peer_silence, limit_unsent_bytes, select_congestion_control};
@@ -20,10 +20,11 @@ use rustls::ServerConnection;
 use tokio::io::{AsyncRead, AsyncWrite, copy_bidirectional_with_sizes, duplex};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
+use crate::core_link::withdrawal::Phase;
 use crate::metrics::GaugeGuard;
 use crate::parse_errors::{JsonErrorSocket, refuse_large_headers};
 use crate::response_limit::{RESPONSE_TIMEOUT, ResponseTracker};
@@ -49,6 +50,10 @@ const HTTP1_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const PEER_SILENCE_TIMEOUT: Duration = Duration::from_secs(45);
 /// The time for a client to read what remains in the pipe of a closed connection.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Replaces `CLOSE_TIMEOUT` when the gateway stops, because an idle client never closes its side.
+const STOPPING_CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A starting gateway would refuse requests, so it leaves connections in the kernel's queue for up to this long.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// Each write ends in a short packet, so the frames of one log entry should need only one.
@@ -87,12 +92,22 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
     let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connection_count = descriptor_count - RESERVED_DESCRIPTOR_COUNT.min(descriptor_count / 2);
     let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT.min(connection_count) as usize));
+    let withdrawal = &server.service.core.withdrawal;
+    let (_activity, mut closure) =
+        (withdrawal.track_activity(), pin!(withdrawal.wait_for_phase(Phase::Closed)));
+    let _ = timeout(STARTUP_TIMEOUT, server.service.core.view.clone().wait_for(|view| view.is_ready)).await;
     loop {
-        let socket = match listener.accept().await {
+        // Closing the listener resets the connections in its queue, so those come first.
+        let connection = tokio::select! {
+            biased;
+            connection = listener.accept() => connection,
+            () = &mut closure => return,
+        };
+        let socket = match connection {
             Ok((socket, _)) => socket,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             }
         };
@@ -103,9 +118,9 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
         }
         select_congestion_control(&socket);
         limit_unsent_bytes(&socket);
-        let (server, tls) = (server.clone(), tls.clone());
+        let (server, tls, activity) = (server.clone(), tls.clone(), withdrawal.track_activity());
         tokio::spawn(async move {
-            let _guards = (permit, GaugeGuard::new(&server.service.metrics.connection_count));
+            let _guards = (permit, activity, GaugeGuard::new(&server.service.metrics.connection_count));
             let raise_limit =
                 |connection: &mut ServerConnection| connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
             let timer = &AuthenticationTimer { accepted_at: Instant::now(), has_valid_token: false.into() };
@@ -174,8 +189,13 @@ impl Server {
         let mut copy = pin!(copy);
         tokio::select! {
             biased;
-            () = self.serve_connection(server_end, timer) => drop(timeout(CLOSE_TIMEOUT, copy).await),
-            _ = &mut copy => {}
+            () = self.serve_connection(server_end, timer) => {}
+            _ = &mut copy => return,
+        }
+        let finishing = self.service.core.withdrawal.wait_for_phase(Phase::Finishing);
+        tokio::select! {
+            _ = timeout(CLOSE_TIMEOUT, copy) => {}
+            () = finishing.then(|()| sleep(STOPPING_CLOSE_TIMEOUT)) => {}
         }
     }
 
@@ -194,6 +214,8 @@ impl Server {
             if caller.is_ok() {
                 timer.has_valid_token.store(true, Ordering::Relaxed);
             }
+            let is_last_request = request.version() < Version::HTTP_2
+                && self.service.core.withdrawal.has_reached(Phase::Closed);
             let content_type = request.headers().get(header::CONTENT_TYPE);
             let response = if content_type
                 .is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
@@ -205,17 +227,30 @@ impl Server {
             };
             let responses = responses.clone();
             response
-                .map_ok(move |response| responses.track_response(disable_proxy_buffering(response)))
+                .map_ok(move |mut response| {
+                    if is_last_request {
+                        response
+                            .headers_mut()
+                            .insert(header::CONNECTION, header::HeaderValue::from_static("close"));
+                    }
+                    responses.track_response(disable_proxy_buffering(response))
+                })
                 .right_future()
         });
         let mut connection =
             pin!(self.builder.serve_connection(TokioIo::new(JsonErrorSocket::new(socket)), handler));
+        let shutdown = async {
+            tokio::select! {
+                () = timer.wait_for_timeout(AUTHENTICATION_TIMEOUT - SHUTDOWN_GRACE_PERIOD) => {}
+                () = self.service.core.withdrawal.wait_for_phase(Phase::Finishing) => {}
+            }
+        };
         let result = tokio::select! {
             result = connection.as_mut() => result,
             () = responses.wait_for_unread_response(RESPONSE_TIMEOUT) => {
                 Err(format!("a response was not read within {RESPONSE_TIMEOUT:?}").into())
             }
-            () = timer.wait_for_timeout(AUTHENTICATION_TIMEOUT - SHUTDOWN_GRACE_PERIOD) => {
+            () = shutdown => {
                 connection.as_mut().graceful_shutdown();
                 connection.await
             }

@@ -26,6 +26,16 @@ struct WatchedStream {
 }
 
 impl Service {
+    /// Like [`Self::watch_stream`], for a stream that also ends when the gateway stops.
+    pub fn watch_feed<Messages: Stream<Item = ApiResult<Bytes>> + Send + 'static>(
+        self: Arc<Self>,
+        caller: Arc<Caller>,
+        messages: Messages,
+    ) -> impl Stream<Item = ApiResult<Bytes>> {
+        let messages = self.core.withdrawal.end_feed(messages);
+        self.watch_stream(caller, messages)
+    }
+
     /// Replaces `messages` with the token's error if they stall while the token of `caller` is invalid.
     pub fn watch_stream<Messages: Stream<Item = ApiResult<Bytes>> + Send + 'static>(
         self: Arc<Self>,

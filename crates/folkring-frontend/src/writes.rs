@@ -1,5 +1,6 @@
 //! Authorizes and prepares writes, one at a time or as a stream of batches.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,9 +20,10 @@ use tokio::time::MissedTickBehavior;
 
 use crate::Service;
 use crate::auth::Caller;
+use crate::core_link::withdrawal::{Phase, create_stopping_error};
 use crate::core_link::{Batch, Write};
 use crate::error::{ApiError, ApiResult};
-use crate::grpc_framing::{MessageReader, RepeatedFieldWriter};
+use crate::grpc_framing::{MessageReader, RepeatedFieldWriter, encode_message};
 use crate::intake::{
     BATCH_FIELD_NUMBER, Intake, SubmissionPermit, WriteGroup, add_arrived_messages, list_writes,
 };
@@ -117,9 +119,19 @@ impl Service {
             let (mut tick_feedback, mut probe_time_us) = (None, None);
             let mut token_checks = tokio::time::interval(TOKEN_CHECK_INTERVAL);
             token_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            let (mut is_closing, mut notice) = (false, None);
+            let mut next_phase = pin!(self.core.withdrawal.wait_for_phase(Phase::Announced));
             loop {
                 tokio::select! {
                     biased;
+                    () = &mut next_phase, if input_status.is_none() => {
+                        if std::mem::replace(&mut is_closing, true) {
+                            input_status = Some(Err(create_stopping_error()));
+                        } else {
+                            next_phase.set(self.core.withdrawal.wait_for_phase(Phase::Finishing));
+                            notice = Some(encode_message(&v1::WriteResultBatch { is_closing, ..Default::default() }));
+                        }
+                    }
                     is_open = receiver.receive_results(&mut results) => {
                         if !is_open {
                             break;
@@ -150,6 +162,9 @@ impl Service {
                         input_status = self.authenticator.check_validity(&caller).err().map(Err);
                     }
                 }
+                if let Some(notice) = notice.take() {
+                    yield notice;
+                }
                 while let Some((sender, permit)) = sender.as_ref().zip(intake.take_group()) {
                     self.submit_group(&caller, permit, sender, &mut writer)?;
                 }
@@ -160,7 +175,7 @@ impl Service {
                 if let Some(feedback) = tick_feedback.take_if(|_| !writer.is_empty()) {
                     writer.append_field(TICK_FEEDBACK_FIELD_NUMBER, &feedback);
                 }
-                if let Some(send_time_us) = probe_time_us.take() {
+                if let Some(send_time_us) = probe_time_us.take().filter(|_| !is_closing) {
                     writer.append_field(PROBE_REPLY_FIELD_NUMBER, &self.core.ticks.build_probe_reply(send_time_us));
                 }
                 if let Some(messages) = writer.take_messages() {
@@ -232,7 +247,6 @@ impl Service {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::grpc_framing::encode_message;
 
     #[test]
     fn overload_refusals_are_a_result_batch_without_messages() {

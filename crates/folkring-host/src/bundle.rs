@@ -139,6 +139,7 @@ fn is_zero_allowed(setting_name: &str) -> bool {
         "id_filter_bytes",
         "sequencer_reserved_bytes",
         "stale_filter_entries",
+        "withdrawal_notice_ms",
     ];
     setting_name.ends_with("_us")
         || OPTIONAL_SETTINGS.contains(&setting_name)

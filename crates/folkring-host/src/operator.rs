@@ -4,6 +4,7 @@
 //! leader or no gateway. The functions block, and each uses new connections.
 
 mod disk_acceptance;
+mod restarts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::addresses::resolve_node_address;
 use crate::bundle::{Bundle, ClusterConfig, SavedMap};
 use crate::host_usage::HostUsage;
+use crate::readiness::NodeReadiness;
 use crate::tls::MachineCredentials;
 use crate::transport::{Event, FIRST_OPERATOR_ID, Identity, Transport};
 
@@ -45,12 +47,19 @@ pub enum Envelope<S = ()> {
     Map(Option<Arc<ClusterMap>>),
     GetReport,
     Report(Box<NodeReport>),
-    /// Restarts the supervisor and all nodes of the recipient's machine. It has no reply.
-    RestartMachine,
+    /// Restarts the recipient's machine if its supervisor is one of these, so a repetition has no effect. The reply is `Readiness`.
+    RestartMachines {
+        supervisor_ids: Vec<u64>,
+    },
     /// Between gateways.
     Statistics(Box<S>),
     /// To the sequencers, from a supervisor whose nodes all keep exiting. It has no reply.
     NodeExits(BTreeMap<NodeId, NodeExit>),
+    GetReadiness,
+    Readiness(NodeReadiness),
+    /// Whether the recipient's machine could start from the binary and the bundle that are installed now.
+    CheckRestart,
+    RestartChecked(Result<(), String>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -73,6 +82,8 @@ pub struct Operator {
     config: ClusterConfig,
     map: Arc<ClusterMap>,
     credentials: Option<MachineCredentials>,
+    /// The machine on which this process runs, if it uses the local sockets of that machine's nodes.
+    own_machine: Option<MachineId>,
     reply_timeout: Duration,
 }
 
@@ -107,6 +118,7 @@ impl Operator {
             config: bundle.read_config()?,
             map,
             credentials,
+            own_machine: None,
             reply_timeout: REPLY_TIMEOUT,
         })
     }
@@ -174,11 +186,6 @@ impl Operator {
         Ok(reports.collect())
     }
 
-    /// Restarts the machine of `node_id`.
-    pub fn request_restart(&self, node_id: NodeId) -> Result<()> {
-        self.exchange_messages([node_id], &Envelope::RestartMachine, |_, _| false).map(drop)
-    }
-
     /// Gives `exits` to the sequencers, which include them in their machines' reports.
     pub fn report_node_exits(&self, exits: BTreeMap<NodeId, NodeExit>) -> Result<()> {
         let sequencers = self.map.list_nodes(Role::Sequencer);
@@ -236,8 +243,8 @@ impl Operator {
         let exchange = async {
             let mut transport = Transport::start(identity, credentials, Vec::new());
             pending.iter().for_each(|&recipient| transport.send_message(recipient, Channel::Bulk, request));
-            let addresses =
-                pending.iter().filter_map(|&peer| resolve_node_address(cluster_id, &self.map, None, peer));
+            let resolve_address = |peer| resolve_node_address(cluster_id, &self.map, self.own_machine, peer);
+            let addresses = pending.iter().copied().filter_map(resolve_address);
             let lookups =
                 join_all(addresses.map(|address| async move { address.wait_for_name_lookup().await }));
             let timeout = lookups.then(|_| tokio::time::sleep(self.reply_timeout));
@@ -252,8 +259,7 @@ impl Operator {
                         replies.insert(from, message);
                     }
                 });
-                let deadline = transport
-                    .poll_flush(task, |peer| resolve_node_address(cluster_id, &self.map, None, peer));
+                let deadline = transport.poll_flush(task, resolve_address);
                 if has_more_input || deadline.is_some() {
                     task.waker().wake_by_ref();
                 }

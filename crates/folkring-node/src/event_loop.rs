@@ -35,6 +35,7 @@ use crate::envelope::Envelope;
 use crate::faults::FaultInjector;
 use crate::machine_monitor::MachineMonitor;
 use crate::mark_file::MarkFile;
+use crate::stop::StopHandler;
 
 pub struct EventLoop {
     node: Node,
@@ -43,6 +44,7 @@ pub struct EventLoop {
     transport: Transport,
     front_end: Option<FrontEnd>,
     faults: FaultInjector,
+    stop: StopHandler,
     /// Only a sequencer has one.
     mark_file: Option<MarkFile>,
     disk_lanes: DiskLanes,
@@ -61,6 +63,7 @@ pub struct EventLoop {
 }
 
 impl EventLoop {
+    #[expect(clippy::too_many_arguments, reason = "each is a field")]
     pub fn new(
         mut node: Node,
         machine: Machine,
@@ -69,6 +72,7 @@ impl EventLoop {
         front_end: Option<FrontEnd>,
         faults: FaultInjector,
         affinity: NodeAffinity,
+        stop: StopHandler,
     ) -> Result<Self> {
         let machine_monitor = MachineMonitor::new(config.list_shared_values(transport.credentials()));
         Ok(Self {
@@ -79,6 +83,7 @@ impl EventLoop {
             transport,
             front_end,
             faults,
+            stop,
             disk_lanes: DiskLanes::new(affinity.create_thread_affinity()),
             affinity,
             timer: DeadlineTimer::new()?,
@@ -112,6 +117,10 @@ impl EventLoop {
         self.faults.poll_faults(task, self.node.context.map(), &mut self.transport);
         self.transport.update_map(self.node.context.map());
         let has_more_input = self.deliver_input(task);
+        self.stop.poll_signal(task, &mut self.node, self.front_end.as_ref());
+        while let Some((operator, result)) = self.stop.take_restart_check(task) {
+            self.transport.send_message(operator, Channel::Bulk, &Envelope::RestartChecked(result));
+        }
         let node_deadline = self.poll_node(task);
         self.execute_actions()?;
 
@@ -119,6 +128,9 @@ impl EventLoop {
         let map = self.node.context.map();
         let transport_deadline =
             self.transport.poll_flush(task, |peer| resolve_node_address(cluster_id, map, machine_id, peer));
+        if self.stop.poll_completion(task, &mut self.node) {
+            std::process::exit(0);
+        }
         if has_more_input || !self.own_messages.is_empty() {
             return Poll::Ready(Ok(()));
         }
@@ -245,13 +257,25 @@ impl EventLoop {
                 let (incarnation, status) = (self.node.context.incarnation, self.node.get_status());
                 Envelope::Report(Box::new(NodeReport { incarnation, status, host: HostUsage::read() }))
             }
-            Envelope::RestartMachine => return signal_supervisor(RESTART_SIGNAL),
+            Envelope::GetReadiness => {
+                Envelope::Readiness(self.stop.build_readiness(&mut self.node, &self.machine))
+            }
+            Envelope::CheckRestart => return self.stop.start_restart_check(operator, self.machine.clone()),
+            Envelope::RestartMachines { supervisor_ids } => {
+                if supervisor_ids.contains(&self.stop.supervisor.id) {
+                    signal_supervisor(RESTART_SIGNAL);
+                }
+                return self.answer_operator(operator, Envelope::GetReadiness);
+            }
             Envelope::NodeExits(exits) => {
                 return self.machine_monitor.remote_exits.insert_exits(self.node.context.now, exits);
             }
-            Envelope::Protocol(_) | Envelope::Map(_) | Envelope::Report(_) | Envelope::Statistics(_) => {
-                return;
-            }
+            Envelope::Protocol(_)
+            | Envelope::Map(_)
+            | Envelope::Report(_)
+            | Envelope::Statistics(_)
+            | Envelope::Readiness(_)
+            | Envelope::RestartChecked(_) => return,
         };
         self.transport.send_message(operator, Channel::Bulk, &reply);
     }

@@ -14,6 +14,7 @@ mod logging;
 mod machine_monitor;
 mod mark_file;
 mod opening;
+mod stop;
 pub mod supervisor;
 mod time_slice;
 
@@ -44,22 +45,24 @@ pub use self::disk::DiskLanes;
 pub use self::envelope::Envelope;
 use self::event_loop::EventLoop;
 use self::faults::FaultInjector;
+use self::stop::StopHandler;
+pub use self::stop::SupervisorIdentity;
 use crate::logging::start_logging;
 
 const MAX_GATEWAY_WORKER_COUNT: usize = 6;
 /// Takes 256 KiB of kernel memory.
 const DESCRIPTOR_TABLE_SIZE: u64 = 1 << 15;
 
-/// Runs the node `node_id` of `machine` as a child of `supervisor_pid`. Returns only if it cannot start.
+/// Runs the node `node_id` of `machine` as a child of `supervisor`. Returns only if it cannot start.
 /// `open_archive` receives the location of the history archive, if the cluster has one.
 pub fn run_node(
     machine: Machine,
     node_id: NodeId,
-    supervisor_pid: i32,
+    supervisor: SupervisorIdentity,
     open_archive: fn(&str) -> Arc<dyn ObjectStore>,
 ) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
-    ensure!(Pid::as_raw(getppid()) == supervisor_pid, "supervisor_pid {supervisor_pid} is not the parent");
+    ensure!(Pid::as_raw(getppid()) == supervisor.pid, "supervisor_pid {} is not the parent", supervisor.pid);
     let config = machine.bundle.read_config()?;
     let map = machine.read_map()?.map;
     let role = map.nodes.get(&node_id).with_context(|| format!("node_id {node_id} is not in the map"))?.role;
@@ -116,7 +119,7 @@ pub fn run_node(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().event_interval(16).build()?;
     runtime.block_on(async {
         let faults = FaultInjector::new(&machine, volatile_file_system)?;
-        let event_loop = connect_node(node, machine, &config, faults)?;
+        let event_loop = connect_node(node, machine, &config, faults, StopHandler::new(supervisor, role)?)?;
         tracing::info!("node listening");
         // Waking a spawned task needs no system call, unlike waking the future of `block_on`.
         Ok(tokio::spawn(event_loop.run()).await?)
@@ -129,6 +132,7 @@ fn connect_node(
     machine: Machine,
     config: &ClusterConfig,
     faults: FaultInjector,
+    stop: StopHandler,
 ) -> Result<EventLoop> {
     let (node_id, map) = (node.context.node_id, node.context.map().clone());
     let (spec, address) = (&map.nodes[&node_id], &map.machines[&machine.machine_id].address);
@@ -157,7 +161,7 @@ fn connect_node(
         .transpose()?;
     let identity = Identity { cluster_id, epoch: map.epoch, node_id, incarnation: node.context.incarnation };
     let transport = Transport::start(identity, credentials, listeners);
-    EventLoop::new(node, machine, config, transport, front_end, faults, affinity)
+    EventLoop::new(node, machine, config, transport, front_end, faults, affinity, stop)
 }
 
 fn start_gateway_front_end(

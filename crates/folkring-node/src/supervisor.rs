@@ -1,7 +1,8 @@
 //! Runs the nodes that the newest saved cluster map assigns to one machine.
 //!
-//! Nodes are crash-only: the supervisor always stops them with SIGKILL, and they die with it, so the
-//! recovery path runs on every start. The supervisor carries no traffic of its nodes, and sleeps between events.
+//! Nodes are crash-only: they save nothing when they stop, and they die with the supervisor, so the recovery path runs on
+//! every start. A planned stop only moves the clients and the leadership away first. The supervisor carries no traffic of
+//! its nodes, and sleeps between events.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -9,6 +10,7 @@ use std::fs::File;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -16,23 +18,27 @@ use anyhow::{Context, Result, bail};
 use folkring_host::files::{
     create_private_directory, open_private_file, remove_directory, write_unsynced_file,
 };
+use folkring_host::installation::{check_executable, get_invoked_path};
 use folkring_host::machine::{Machine, ProcessState, ProcessTable, RELOAD_SIGNAL, RESTART_SIGNAL};
 use folkring_host::process_usage::raise_descriptor_limit;
 use folkring_host::transport::frame::WIRE_VERSION;
-use folkring_wire::{ClusterMap, NodeId, Role};
+use folkring_sequencer::STOP_ELECTION_COUNT;
+use folkring_wire::{ClusterMap, NodeId, Role, Settings};
 use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use uuid::Uuid;
 
 use crate::exit_reports::ExitReporter;
 use crate::logging::start_logging;
 use crate::mark_file::create_mark_file;
+use crate::stop::{GRACEFUL_ROLES, SupervisorIdentity};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(2);
@@ -44,17 +50,20 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAP_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// How long the data of a node outlives the node's removal from the map, unless another node needs the space.
 const REMOVED_NODE_RETENTION: Duration = Duration::from_secs(60 * 60);
+/// A stopping node bounds its own time. One that exceeds that bound by this much is killed.
+const STOP_MARGIN: Duration = Duration::from_millis(500);
 const MAX_ERROR_BYTES: u64 = 16 << 10;
 
-/// Supervises `machine` until SIGTERM or SIGINT.
+/// Supervises `machine` until SIGTERM, which stops it gracefully, or SIGINT, which stops it at once.
 pub fn run_supervisor(machine: &Machine) -> Result<()> {
-    let executable = std::env::current_exe()?;
+    let identity =
+        SupervisorIdentity { pid: std::process::id() as i32, id: rand::random(), path: get_invoked_path()? };
     let saved = machine.read_map()?;
     machine.check_membership(&saved.map)?;
     create_private_directory(&machine.run_directory)?;
     create_private_directory(&machine.log_directory())?;
     let _locks = lock_machine(machine, saved.cluster_id)?;
-    machine.bundle.read_config()?.build_settings(&saved.map)?;
+    let settings = machine.bundle.read_config()?.build_settings(&saved.map)?;
     start_logging(&machine.log_directory().join("supervisor.log"))?;
     if let Err(error) = saved.write_if_newer(&machine.data_directory) {
         tracing::warn!(error = format!("{error:#}"), "cannot save the cluster map");
@@ -62,7 +71,8 @@ pub fn run_supervisor(machine: &Machine) -> Result<()> {
     raise_descriptor_limit();
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    if runtime.block_on(supervise_machine(machine, saved.map.is_local))? == Shutdown::Restart {
+    let supervision = supervise_machine(machine, identity, &settings, saved.map.is_local);
+    if let Shutdown::Restart(executable) = runtime.block_on(supervision)? {
         let error = std::process::Command::new(&executable).args(std::env::args_os().skip(1)).exec();
         bail!("cannot execute {}: {error}", executable.display());
     }
@@ -96,11 +106,18 @@ fn retry_lock<T, E>(try_lock: impl Fn() -> Result<T, E>) -> Result<T, E> {
 
 #[derive(Debug, PartialEq)]
 enum Shutdown {
-    Exit,
-    Restart,
+    Immediate,
+    Graceful,
+    /// A graceful stop, after which this binary replaces the supervisor.
+    Restart(PathBuf),
 }
 
-async fn supervise_machine(machine: &Machine, is_local: bool) -> Result<Shutdown> {
+async fn supervise_machine(
+    machine: &Machine,
+    identity: SupervisorIdentity,
+    settings: &Settings,
+    is_local: bool,
+) -> Result<Shutdown> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut reload = signal(RELOAD_SIGNAL.as_raw().into())?;
     let mut restart = signal(RESTART_SIGNAL.as_raw().into())?;
@@ -108,6 +125,7 @@ async fn supervise_machine(machine: &Machine, is_local: bool) -> Result<Shutdown
     let exit_reporter = ExitReporter::start(machine.clone())?;
     let mut supervisor = Supervisor {
         machine,
+        identity,
         nodes: BTreeMap::new(),
         removed_at: BTreeMap::new(),
         state_sender,
@@ -121,22 +139,40 @@ async fn supervise_machine(machine: &Machine, is_local: bool) -> Result<Shutdown
         version = env!("CARGO_PKG_VERSION"),
         "supervisor started"
     );
-    let shutdown = loop {
+    let mut shutdown = loop {
         tokio::select! {
-            _ = terminate.recv() => break Shutdown::Exit,
-            _ = interrupt.recv() => break Shutdown::Exit,
-            _ = restart.recv() => break Shutdown::Restart,
+            _ = terminate.recv() => break Shutdown::Graceful,
+            _ = interrupt.recv() => break Shutdown::Immediate,
+            _ = restart.recv() => match check_executable(machine, &supervisor.identity.path).await {
+                Ok(executable) => break Shutdown::Restart(executable),
+                Err(error) => tracing::error!(error = format!("{error:#}"), "the machine does not restart"),
+            },
             _ = reload.recv() => map_poll.reset_immediately(),
             _ = map_poll.tick() => if is_local && !machine.bundle.exists() {
                 // The cluster's directory was deleted, so `cluster stop` can no longer find this process.
-                break Shutdown::Exit;
+                break Shutdown::Immediate;
             } else if let Err(error) = supervisor.apply_map().await {
                 tracing::warn!(error = format!("{error:#}"), "cannot apply the cluster map");
             },
             _ = state_updates.recv_many(&mut updates, usize::MAX) => supervisor.record_states(updates.drain(..)),
         }
     };
+    if shutdown != Shutdown::Immediate {
+        tracing::info!(?shutdown, "supervisor stopping");
+        tokio::select! {
+            biased;
+            _ = interrupt.recv() => shutdown = Shutdown::Immediate,
+            () = supervisor.terminate_nodes(settings) => {}
+        }
+    }
     supervisor.stop_nodes(|_| true).await;
+    // The new binary would not see a signal that has arrived during the stop.
+    tokio::select! {
+        biased;
+        _ = terminate.recv() => shutdown = Shutdown::Graceful,
+        _ = interrupt.recv() => shutdown = Shutdown::Immediate,
+        () = tokio::task::yield_now() => {}
+    }
     tracing::info!(?shutdown, "supervisor stopped");
     Ok(shutdown)
 }
@@ -145,6 +181,7 @@ type StateSender = mpsc::UnboundedSender<(NodeId, ProcessState)>;
 
 struct Supervisor<'a> {
     machine: &'a Machine,
+    identity: SupervisorIdentity,
     nodes: BTreeMap<NodeId, SupervisedNode>,
     /// When each node directory was first seen without its node in the map.
     removed_at: BTreeMap<NodeId, Instant>,
@@ -153,7 +190,11 @@ struct Supervisor<'a> {
 }
 
 struct SupervisedNode {
+    role: Role,
     state: ProcessState,
+    /// Sends the node SIGTERM, after which it is not restarted.
+    termination: CancellationToken,
+    /// Kills the node. This implies `termination`.
     cancellation: CancellationToken,
     task: JoinHandle<()>,
 }
@@ -164,15 +205,33 @@ impl Supervisor<'_> {
         self.stop_nodes(|node_id| !map.nodes.contains_key(&node_id)).await;
         for (node_id, role) in self.machine.list_nodes(&map) {
             if let Entry::Vacant(entry) = self.nodes.entry(node_id) {
-                let command = build_node_command(self.machine, node_id, role)?;
+                let command = build_node_command(self.machine, &self.identity, node_id, role)?;
                 let cancellation = CancellationToken::new();
-                let task = supervise_node(node_id, command, cancellation.clone(), self.state_sender.clone());
-                let task = tokio::spawn(task);
-                entry.insert(SupervisedNode { state: ProcessState::default(), cancellation, task });
+                let (termination, states) = (cancellation.child_token(), self.state_sender.clone());
+                let task =
+                    supervise_node(node_id, command, termination.clone(), cancellation.clone(), states);
+                let (state, task) = (ProcessState::default(), tokio::spawn(task));
+                entry.insert(SupervisedNode { role, state, termination, cancellation, task });
             }
         }
         // The runtime has one thread, so the new processes start only after this call.
         self.delete_removed_data(&map)
+    }
+
+    /// Lets the nodes with [`GRACEFUL_ROLES`] stop by themselves, while the others keep working.
+    async fn terminate_nodes(&mut self, settings: &Settings) {
+        let durations =
+            [settings.get_withdrawal_timeout(), settings.election_timeout() * STOP_ELECTION_COUNT];
+        for (role, duration) in GRACEFUL_ROLES.into_iter().zip(durations) {
+            let Some((&node_id, node)) = self.nodes.iter_mut().find(|(_, node)| node.role == role) else {
+                continue;
+            };
+            node.termination.cancel();
+            if timeout(duration + STOP_MARGIN, &mut node.task).await.is_ok() {
+                self.nodes.remove(&node_id);
+                tracing::info!(node_id = node_id.0, "node stopped gracefully");
+            }
+        }
     }
 
     async fn stop_nodes(&mut self, is_selected: impl Fn(NodeId) -> bool) {
@@ -227,20 +286,32 @@ impl Supervisor<'_> {
     }
 }
 
-fn build_node_command(machine: &Machine, node_id: NodeId, role: Role) -> Result<Command> {
+fn build_node_command(
+    machine: &Machine,
+    supervisor: &SupervisorIdentity,
+    node_id: NodeId,
+    role: Role,
+) -> Result<Command> {
     // This path names the supervisor's own binary even after an upgrade has replaced the file.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("folkring").args(["node", role.as_str(), &node_id.to_string()]);
-    command.args(["--supervisor-pid", &std::process::id().to_string()]).args(machine.to_arguments());
+    command.args([
+        "--supervisor-pid",
+        &supervisor.pid.to_string(),
+        "--supervisor-id",
+        &supervisor.id.to_string(),
+    ]);
+    command.arg("--supervisor-path").arg(&supervisor.path).args(machine.to_arguments());
     let input = if role == Role::Sequencer { create_mark_file()?.into() } else { Stdio::null() };
     command.stdin(input).stdout(Stdio::null()).stderr(Stdio::piped());
     Ok(command)
 }
 
-/// Restarts one node with exponential backoff until `cancellation`.
+/// Restarts one node with exponential backoff until `termination`.
 async fn supervise_node(
     node_id: NodeId,
     mut command: Command,
+    termination: CancellationToken,
     cancellation: CancellationToken,
     states: StateSender,
 ) {
@@ -252,9 +323,21 @@ async fn supervise_node(
             Ok(mut child) => {
                 tracing::info!(node_id = node_id.0, pid = child.id(), "node started");
                 let _ = states.send((node_id, ProcessState { pid: child.id(), ..state.clone() }));
-                match cancellation.run_until_cancelled(wait_for_exit(&mut child)).await {
-                    Some(description) => description.unwrap_or_else(|error| error.to_string()),
-                    None => return drop(child.kill().await),
+                let pid = child.id().and_then(|pid| Pid::from_raw(pid as i32));
+                // The process id stays valid until `wait_for_exit` has completed.
+                let send_termination = async {
+                    termination.cancelled().await;
+                    pid.map(|pid| kill_process(pid, Signal::TERM));
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    biased;
+                    () = cancellation.cancelled() => return drop(child.kill().await),
+                    description = wait_for_exit(&mut child) => match termination.is_cancelled() {
+                        true => return,
+                        false => description.unwrap_or_else(|error| error.to_string()),
+                    },
+                    never = send_termination => never,
                 }
             }
         };
@@ -264,7 +347,7 @@ async fn supervise_node(
         state = ProcessState { pid: None, failure_count, last_error: Some(error) };
         let _ = states.send((node_id, state.clone()));
         let delay = MAX_RESTART_DELAY.min(MIN_RESTART_DELAY * (1 << (failure_count - 1).min(16)));
-        if cancellation.run_until_cancelled(sleep(delay)).await.is_none() {
+        if termination.run_until_cancelled(sleep(delay)).await.is_none() {
             return;
         }
     }

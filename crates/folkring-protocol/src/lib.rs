@@ -7,6 +7,7 @@
 mod keepalive;
 mod node;
 mod read_monitor;
+mod readiness;
 mod unreadable_file;
 
 pub use node::{Node, StartError};

@@ -11,6 +11,7 @@ mod leader;
 mod publication;
 mod reachability;
 mod stalled_log;
+mod stop;
 
 use std::collections::BTreeMap;
 
@@ -28,7 +29,7 @@ use folkring_wire::hints::{HintMessage, HintRange};
 use folkring_wire::sequencer::entry::{AppliedState, EntryHeader};
 use folkring_wire::status::{COMMIT_INDEX_GAUGE, RoleStatus};
 use folkring_wire::stream::{FetchRequest, SubscriberMessage};
-use folkring_wire::{Message, NodeId};
+use folkring_wire::{Instant, Message, NodeId};
 
 use self::handover::Handover;
 use self::health::MapSender;
@@ -38,6 +39,7 @@ use self::leader::maintenance::Plan;
 use self::publication::{Publication, is_served_by_followers};
 use self::reachability::LeaderReachability;
 use self::stalled_log::StallMonitor;
+pub use self::stop::STOP_ELECTION_COUNT;
 
 const MAX_DEFERRED_MESSAGE_COUNT: usize = 1_024;
 
@@ -61,6 +63,8 @@ pub struct Sequencer {
     stall_monitor: StallMonitor,
     /// The last term in which this sequencer proposed the first map of a new cluster.
     initial_map_term: u64,
+    /// Set by a planned stop.
+    stop_deadline: Option<Instant>,
 }
 
 impl Sequencer {
@@ -82,6 +86,7 @@ impl Sequencer {
             log_recovery: None,
             stall_monitor: StallMonitor::default(),
             initial_map_term: 0,
+            stop_deadline: None,
         })
     }
 
@@ -391,6 +396,7 @@ impl RoleMachine for Sequencer {
         }
         self.poll_log_recovery(context);
         self.consensus.poll(context);
+        self.poll_stop(context);
         self.follow_consensus(context);
         if let Some(leader) = &mut self.leader {
             self.handover.poll_leader(context, leader);

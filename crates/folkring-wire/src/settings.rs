@@ -74,6 +74,9 @@ define_settings! {
     /// A gateway that has not been current with the log for this long refuses requests, because it may lack
     /// a token revocation.
     revocation_timeout_ms: u64 = 10_000 => revocation_timeout(from_millis);
+    /// A stopping gateway that has had health checks fails them for this long before it closes its port. It must exceed the
+    /// time that a load balancer needs to take the gateway out of service.
+    withdrawal_notice_ms: u64 = 4_000 => withdrawal_notice(from_millis);
 
     // Proxy.
     /// After this time a shard's part of a round is also sent to another replica. It is at least two ticks.
@@ -148,6 +151,11 @@ define_settings! {
 }
 
 impl Settings {
+    /// The longest time that a gateway takes to stop.
+    pub fn get_withdrawal_timeout(&self) -> Duration {
+        self.withdrawal_notice() + self.request_timeout()
+    }
+
     /// Defaults for a cluster of separate machines, whose links are slower and less reliable than loopback.
     pub fn for_network() -> Self {
         Self {

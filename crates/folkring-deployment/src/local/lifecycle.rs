@@ -141,7 +141,10 @@ pub fn start_session() {
 pub fn stop_machines(machines: &[Machine]) -> Result<usize> {
     let supervisors: Vec<_> = machines.iter().filter_map(Machine::find_supervisor).collect();
     for &pid in &supervisors {
-        let _ = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
+        // No client has anywhere to move, so SIGINT ends the graceful stop. A shell's background job can start with it ignored.
+        let _ = [Signal::INT, Signal::TERM, Signal::CONT]
+            .into_iter()
+            .try_for_each(|signal| kill_process(pid, signal));
     }
     if wait_for_supervisors(machines, false).is_err() {
         signal_machines(machines, Signal::KILL);

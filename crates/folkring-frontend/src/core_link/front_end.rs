@@ -14,6 +14,7 @@ use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::log_clock::{LogClock, LogTimeSample};
+use super::withdrawal::Withdrawal;
 use super::{BatchOrigin, CoreHandle, CoreView, PendingWrite, ReadSender, Reply, Submission};
 use crate::feed::LogEvent;
 use crate::metrics::{Metrics, WriteRecorder};
@@ -43,6 +44,7 @@ pub struct FrontEnd {
     ticks: Arc<TickSchedule>,
     intake_delay: IntakeDelay,
     readiness_checks: Vec<oneshot::Sender<bool>>,
+    withdrawal: Arc<Withdrawal>,
 }
 
 pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::UnboundedReceiver<LogEvent>) {
@@ -56,6 +58,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         view: view.subscribe(),
         log_time: log_time.subscribe(),
         ticks: Arc::default(),
+        withdrawal: Arc::default(),
     };
     let (channels, recorder) = ([urgent_receiver, submission_receiver], WriteRecorder::new(metrics));
     let front_end = FrontEnd {
@@ -74,11 +77,17 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         ticks: handle.ticks.clone(),
         intake_delay: IntakeDelay::default(),
         readiness_checks: Vec::new(),
+        withdrawal: handle.withdrawal.clone(),
     };
     (front_end, handle, log_receiver)
 }
 
 impl FrontEnd {
+    /// Moves the clients away and finishes their calls. The event loop must keep running until the result completes.
+    pub fn withdraw_gateway(&self) -> impl Future<Output = ()> + Send + use<> {
+        self.withdrawal.clone().run_phases(self.view.borrow().settings.clone())
+    }
+
     /// Submits waiting requests to the core, and arranges for `task` to be woken when more arrive.
     pub fn poll_input(
         &mut self,

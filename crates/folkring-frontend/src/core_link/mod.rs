@@ -6,6 +6,7 @@
 
 mod front_end;
 mod log_clock;
+pub mod withdrawal;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -19,6 +20,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::front_end::{FrontEnd, create_link};
 use self::log_clock::{LogTimeSample, extrapolate_time};
+use self::withdrawal::Withdrawal;
 use crate::error::{ApiError, ApiResult};
 use crate::fleets::Fleet;
 use crate::intake::{SubmissionPermit, WriteGroup};
@@ -75,6 +77,7 @@ pub struct CoreHandle {
     pub view: watch::Receiver<CoreView>,
     log_time: watch::Receiver<Option<LogTimeSample>>,
     pub ticks: Arc<TickSchedule>,
+    pub withdrawal: Arc<Withdrawal>,
 }
 
 /// The valid writes of one [`WriteGroup`].

@@ -1,7 +1,10 @@
 //! `folkring node`: the process that a supervisor starts for each of its nodes.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use folkring_backup::HistoryArchive;
+use folkring_node::SupervisorIdentity;
 use folkring_wire::NodeId;
 
 use super::machine::MachineOptions;
@@ -15,6 +18,10 @@ pub struct Arguments {
     node_id: u32,
     #[arg(long)]
     supervisor_pid: i32,
+    #[arg(long)]
+    supervisor_id: u64,
+    #[arg(long)]
+    supervisor_path: PathBuf,
     #[command(flatten)]
     machine: MachineOptions,
 }
@@ -26,5 +33,10 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         true => HistoryArchive::create_prepared_store,
         false => HistoryArchive::create_store,
     };
-    folkring_node::run_node(machine, NodeId(arguments.node_id), arguments.supervisor_pid, open_archive)
+    let supervisor = SupervisorIdentity {
+        pid: arguments.supervisor_pid,
+        id: arguments.supervisor_id,
+        path: arguments.supervisor_path,
+    };
+    folkring_node::run_node(machine, NodeId(arguments.node_id), supervisor, open_archive)
 }

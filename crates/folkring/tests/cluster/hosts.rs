@@ -4,6 +4,7 @@
 #[path = "../api/console/browser.rs"]
 mod browser;
 mod removed_machine;
+mod restarts;
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
@@ -22,6 +23,7 @@ use crate::api::{Api, TIMEOUT, parse_u64, wait_until};
 use crate::support::*;
 use crate::workload::Workload;
 
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_folkring");
 const PORTS_PER_MACHINE: u16 = 100;
 /// Starts above the addresses of the role driver's tests.
 static NEXT_ADDRESS_BYTE: AtomicU8 = AtomicU8::new(100);
@@ -55,11 +57,16 @@ impl Hosts {
         let arguments = format!("{command} {list} --shards 2 --set {}", SETTINGS.join(" --set "));
         run_command(&hosts.directory, &arguments).unwrap();
         hosts.distribute_bundle();
+        (0..4).for_each(|index| hosts.install_executable(index, EXECUTABLE));
         hosts
     }
 
     fn start() -> Self {
-        let mut hosts = Self::create();
+        Self::start_with_command("cluster init --loopback-tls")
+    }
+
+    fn start_with_command(command: &str) -> Self {
+        let mut hosts = Self::create_with_command(command);
         for index in 0..3 {
             assert!(hosts.initialize_machine(index));
             hosts.start_machine(index);
@@ -82,8 +89,17 @@ impl Hosts {
         });
     }
 
+    /// Replaces the symbolic link through which the host runs its supervisor.
+    fn install_executable(&self, index: usize, target: &str) {
+        let (link, staged_link) = (self.get_path("executable", index), self.get_path("staged", index));
+        std::os::unix::fs::symlink(target, &staged_link).unwrap();
+        std::fs::rename(staged_link, link).unwrap();
+    }
+
     fn build_machine_command(&self, index: usize) -> Command {
-        let mut command = build_command(&format!("machine --json --machine-id {index} --bundle"));
+        let mut command = Command::new(self.get_path("executable", index));
+        command.env_clear().stdin(Stdio::null());
+        command.args(["machine", "--json", "--machine-id", &index.to_string(), "--bundle"]);
         command.arg(self.get_path("bundle", index)).arg("--data-directory").arg(self.get_path("data", index));
         command
     }
@@ -175,11 +191,12 @@ fn restart_ends_if_nodes_leave_the_machine_meanwhile() {
     hosts.distribute_bundle();
     hosts.start_machine(3);
     wait_until_healthy(directory);
-    // Without its bundle, the supervisor exits during the restart.
-    std::fs::remove_dir_all(hosts.get_path("bundle", 0)).unwrap();
+    // This program passes the check, so the supervisor exits during the restart.
+    hosts.install_executable(0, "/bin/true");
     let mut restart = RunningCommand::spawn(directory, "cluster restart 0");
     wait_until(|| hosts.supervisors[0].as_mut().unwrap().try_wait().unwrap().is_some());
     hosts.supervisors[0] = None;
+    hosts.install_executable(0, EXECUTABLE);
 
     run_command(directory, "cluster drain-machine 0").unwrap();
     wait_for_status(directory, |status| status.machines[0].nodes.iter().all(|node| node.role == "gateway"));

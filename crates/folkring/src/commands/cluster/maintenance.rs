@@ -18,11 +18,11 @@ const RELOAD_ADVICE: &str = "Copy the bundle to every host, if any, and run `fol
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Restart the machines one at a time, which loads a new binary, bundle or settings
+    /// Restart the machines, as many at a time as is safe, which loads a new binary, bundle or settings
     Restart {
         /// The machines to restart [default: all]
         machine_ids: Vec<u32>,
-        /// How long to wait for the cluster to become healthy before and after each restart
+        /// How long to wait for every machine to become ready before and after each wave of restarts
         #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = parse_duration)]
         timeout: Duration,
     },
@@ -58,11 +58,13 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
         Command::Restart { machine_ids, timeout } => {
             let machine_ids: Vec<_> = machine_ids.into_iter().map(MachineId).collect();
             let progress = create_progress_bar(0, "{spinner} {pos} machines restarted {elapsed}");
-            restart_machines(&directory, &machine_ids, timeout, |_| progress.inc(1))?;
+            let waves = restart_machines(&directory, &machine_ids, timeout, |_| progress.inc(1))?;
             let machine_count = progress.position();
+            let duration_s = progress.elapsed().as_secs_f64();
             drop(progress);
-            let result = json!({ "restarted_machine_count": machine_count });
-            globals.print_result(&result, || format!("Restarted {machine_count} machines."))
+            let result = json!({ "restarted_machine_count": machine_count, "waves": waves });
+            globals
+                .print_result(&result, || format!("Restarted {machine_count} machines in {duration_s:.1} s."))
         }
         Command::Settings { assignments, archive, public_names } => {
             update_settings(&directory, &assignments, &archive, &public_names.build_change(), globals)
