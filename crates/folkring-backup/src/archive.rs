@@ -192,7 +192,7 @@ impl Archive {
         Ok(Self { identity, mount_depth, file_id, ..self.clone() })
     }
 
-    pub(crate) fn get_cluster_id(&self) -> &str {
+    pub fn get_cluster_id(&self) -> &str {
         &self.identity.cluster_id
     }
 

@@ -168,14 +168,12 @@ async fn copy_log(
 ) -> Result<Infallible> {
     // A log object of this release implies that the record exists.
     archive.record_end(Revision(0)).await?;
-    let (mut buffer, mut controls_version) = (LogBuffer::new(after_revision), None);
+    let (mut buffer, mut previous_start) = (LogBuffer::new(after_revision), None);
     loop {
         let (start_time, next_round) = (Instant::now(), tokio::time::sleep(interval));
         let start = source.start_snapshot().await?;
-        if controls_version.replace(start.controls_version) != Some(start.controls_version) {
-            archive.record_controls(source, &start).await?;
-        }
-        let commit_revision = start.revision;
+        archive.record_changes(source, previous_start.as_ref(), &start).await?;
+        let commit_revision = previous_start.insert(start).revision;
         ensure!(
             buffer.last_revision() <= commit_revision,
             "the archive has revision {}, beyond the cluster's {commit_revision}",

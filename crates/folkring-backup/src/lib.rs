@@ -5,6 +5,7 @@
 
 mod archive;
 mod catalog;
+mod configuration;
 mod controls;
 mod end;
 mod epochs;

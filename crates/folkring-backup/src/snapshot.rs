@@ -56,7 +56,7 @@ pub async fn write_snapshot(
     report_slots: impl Fn(u64),
 ) -> Result<Manifest> {
     let (start_time, prefix) = (std::time::Instant::now(), format_snapshot_prefix(start.revision));
-    archive.record_controls(source, start).await?;
+    archive.record_changes(source, None, start).await?;
     let writer = SnapshotWriter { source, archive, prefix, current_start: Mutex::new(start.clone()) };
     let (end_sender, end_receiver) = oneshot::channel();
     // Dropping the handle cancels the task.

@@ -3,6 +3,7 @@
 //! ```text
 //! admin.token   a token with the admin role
 //! balancer.pem  a certificate and its key for a load balancer, if the cluster has public names
+//! bootstrap.json  which volumes `cluster bootstrap` has permitted to start as new
 //! secrets/      the keys that sign certificates and tokens; no machine needs them
 //! bundle/       see [`folkring_host::bundle`]
 //! machine-N/    data and logs of a machine that runs from this directory
@@ -30,6 +31,7 @@ use folkring_host::token::{self, IssuedToken};
 use folkring_wire::{ClusterMap, MachineId};
 use uuid::Uuid;
 
+use crate::kept_credentials::{KeptCredentials, remove_next_secrets};
 use crate::public_names::list_shared_names;
 use crate::setting_limits::check_settings;
 
@@ -143,7 +145,7 @@ impl ClusterDirectory {
     pub fn fetch_revocation_version(&self) -> Result<u64> {
         let mut operator = self.open_operator()?;
         operator.refresh_map()?;
-        Ok(operator.map().get_revocation_version())
+        Ok(operator.map().get_token_version())
     }
 
     pub fn create_token(
@@ -215,19 +217,27 @@ impl ClusterDirectory {
     }
 
     /// Writes a new cluster with a new identity and new keys. The caller holds the directory's lock.
-    pub fn create_cluster(&self, map: ClusterMap, mut config: ClusterConfig) -> Result<()> {
+    pub fn create_cluster(&self, map: ClusterMap, config: ClusterConfig) -> Result<()> {
+        self.create_cluster_with_credentials(map, config, None)
+    }
+
+    /// Like [`Self::create_cluster`], but with the keys of `credentials` if there are any.
+    pub(crate) fn create_cluster_with_credentials(
+        &self,
+        map: ClusterMap,
+        mut config: ClusterConfig,
+        credentials: Option<&KeptCredentials>,
+    ) -> Result<()> {
         let bundle = self.get_bundle();
         self.check_unused(&map)?;
         check_settings(&config.build_settings(&map)?)?;
         create_private_directory(&bundle.path)?;
         create_private_directory(&self.secret_file(""))?;
 
-        let token_keys = token::generate_key_pair()?;
-        write_file(&self.secret_file("token.key"), token_keys.secret_key)?;
+        remove_next_secrets(self)?;
+        config.token_public_keys =
+            credentials.map_or_else(|| self.generate_keys(), |credentials| credentials.write_keys(self))?;
         self.write_admin_token(&map)?;
-        let authority = CertificateAuthority::generate()?;
-        write_file(&self.secret_file("ca.key"), authority.to_key_pem())?;
-        write_file(&bundle.ca_certificate_file(), authority.issue_root_certificate()?)?;
         self.issue_certificates(&map, &config, |_| true)?;
         if map.is_local {
             map.machines
@@ -236,12 +246,20 @@ impl ClusterDirectory {
         }
 
         config.cluster_id = Uuid::from_u128(rand::random());
-        config.token_public_keys = vec![token_keys.public_key];
         // An interrupted attempt may have left a map with another `cluster_id`.
         SavedMap::remove_files(&bundle.path)?;
         SavedMap { cluster_id: config.cluster_id, map: Arc::new(map) }.write_if_newer(&bundle.path)?;
         // The cluster exists from this write on.
         bundle.write_config(&config)
+    }
+
+    /// Returns the public keys of tokens.
+    fn generate_keys(&self) -> Result<Vec<String>> {
+        let (token_keys, authority) = (token::generate_key_pair()?, CertificateAuthority::generate()?);
+        write_file(&self.secret_file("token.key"), token_keys.secret_key)?;
+        write_file(&self.secret_file("ca.key"), authority.to_key_pem())?;
+        write_file(&self.ca_certificate_file(), authority.issue_root_certificate()?)?;
+        Ok(vec![token_keys.public_key])
     }
 
     /// Replaces the bundle's configuration, and the certificates if their names change. The caller holds the directory's lock.
@@ -288,7 +306,7 @@ impl ClusterDirectory {
     }
 
     pub(crate) fn write_admin_token(&self, map: &ClusterMap) -> Result<()> {
-        let version = map.get_revocation_version();
+        let version = map.get_token_version();
         let issued =
             self.create_token_at_version(token::Role::Admin, "admin", None, ADMIN_TOKEN_LIFETIME, version)?;
         write_file(&self.admin_token_file(), issued.token)

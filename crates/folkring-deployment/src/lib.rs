@@ -3,9 +3,11 @@
 //!
 //! It reaches nodes only through files, signals and the node transport, so it does not depend on `folkring-node`.
 
+mod bootstrap;
 pub mod directory;
 mod first_start;
 mod hosts;
+mod kept_credentials;
 pub mod local;
 mod public_names;
 mod restart;
@@ -15,8 +17,10 @@ pub mod setting_limits;
 mod status;
 mod upgrade;
 
+pub use self::bootstrap::{bootstrap_cluster, is_empty_founder, wait_for_bootstrap};
 pub use self::first_start::initialize_machine;
 pub use self::hosts::{DEFAULT_BASE_PORT, check_addresses, parse_host_list};
+pub use self::kept_credentials::KeptCredentials;
 pub use self::public_names::PublicNames;
 pub use self::restart::restart_machines;
 pub use self::restore::StagedRestore;

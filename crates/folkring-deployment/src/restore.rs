@@ -15,6 +15,7 @@ use folkring_shard::restore::ClusterRestore;
 use folkring_storage::{FileSystem, RealFileSystem};
 use folkring_wire::{ClusterMap, MachineId, NodeId};
 
+use crate::KeptCredentials;
 use crate::directory::ClusterDirectory;
 use crate::setting_limits::check_settings;
 
@@ -55,7 +56,7 @@ impl StagedRestore {
     }
 
     /// Creates the cluster, and moves each replica to the data directory of its machine.
-    pub fn create_cluster(self) -> Result<()> {
+    pub fn create_cluster(self, credentials: Option<&KeptCredentials>) -> Result<()> {
         for [first, others @ ..] in self.map.shards.iter().map(|shard| shard.replicas) {
             for destination in others.map(|replica| self.get_staged_path(replica)) {
                 copy_files(&self.get_staged_path(first), &destination)
@@ -64,7 +65,11 @@ impl StagedRestore {
         }
         let marker_file = self.directory.get_restore_marker_file();
         write_json(&marker_file, &Vec::from_iter(self.map.machines.keys()))?;
-        self.directory.create_cluster((*self.map).clone(), self.config.clone())?;
+        self.directory.create_cluster_with_credentials(
+            (*self.map).clone(),
+            self.config.clone(),
+            credentials,
+        )?;
         for replica in self.map.shards.iter().flat_map(|shard| shard.replicas) {
             let machine = self.directory.get_machine(self.map.nodes[&replica].machine_id);
             create_private_directory(&machine.data_directory)?;

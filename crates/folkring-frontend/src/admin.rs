@@ -96,7 +96,7 @@ impl Service {
                 }
             }
             (0, 1..=MAX_SUBJECT_BYTES) => {
-                let max_revocation_version = self.core.view.borrow().map.get_revocation_version();
+                let max_revocation_version = self.core.view.borrow().map.get_token_version();
                 AdminCommand::RevokeIssuedTokens { subject: subject.into(), max_revocation_version }
             }
             _ => {

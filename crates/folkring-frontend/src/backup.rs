@@ -2,11 +2,13 @@
 
 use folkring_api::v1;
 use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
+use folkring_host::bundle::ClusterConfig;
 use folkring_host::token::get_unix_time_ms;
 use folkring_wire::backup::{BACKUP_FORMAT_VERSION, BackupPage, BackupRequest, BackupStart};
 use folkring_wire::codec::encode_value;
 use folkring_wire::map::{TimeFloors, TimeRewinds};
 use folkring_wire::query::{Scan, ScanItems, ScanTable};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Service;
 use crate::auth::Caller;
@@ -35,7 +37,24 @@ impl Service {
                 let map = self.core.view.borrow().map.clone();
                 let (shard_slots, controls_version) =
                     (map.list_representative_slots(), map.extension.admission_version);
-                encode_value(&BackupStart { revision, shard_slots, controls_version })
+                let revocation_version = map.get_revocation_version();
+                let configuration_checksum = xxh3_64(self.format_configuration().as_bytes());
+                encode_value(&BackupStart {
+                    revision,
+                    shard_slots,
+                    controls_version,
+                    revocation_version,
+                    configuration_checksum,
+                })
+            }
+            BackupRequest::Configuration => {
+                self.confirm_caller(caller).await?;
+                encode_value(&self.format_configuration())
+            }
+            BackupRequest::Revocations => {
+                self.confirm_caller(caller).await?;
+                let map = self.core.view.borrow().map.clone();
+                encode_value(&(map.get_revocation_version(), map.export_revocations()))
             }
             BackupRequest::Controls => {
                 self.confirm_caller(caller).await?;
@@ -58,6 +77,11 @@ impl Service {
             }
         };
         Ok(v1::BackupData { cluster_id: self.cluster.cluster_id.to_string(), data })
+    }
+
+    fn format_configuration(&self) -> String {
+        let ClusterConfig { settings, token_public_keys, .. } = &self.cluster;
+        serde_json::json!({ "settings": settings, "token_public_keys": token_public_keys }).to_string()
     }
 
     /// Waits for the map of the sequencer that answers, because this gateway's map can lag behind the log. That is the

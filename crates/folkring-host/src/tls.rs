@@ -192,7 +192,7 @@ impl MachineCredentials {
         self.gateway_config.clone()
     }
 
-    pub(crate) async fn connect_link<S: AsyncRead + AsyncWrite + Unpin>(
+    pub async fn connect_link<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         machine_id: u32,
         stream: S,
@@ -204,7 +204,7 @@ impl MachineCredentials {
     }
 
     /// Also returns the machine id in the peer's certificate.
-    pub(crate) async fn accept_link<S: AsyncRead + AsyncWrite + Unpin>(
+    pub async fn accept_link<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: S,
     ) -> io::Result<(tokio_rustls::server::TlsStream<S>, u32)> {

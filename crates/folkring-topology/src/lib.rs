@@ -92,6 +92,15 @@ pub fn plan_cluster(
     addresses: Vec<MachineAddress>,
     options: &TopologyOptions,
 ) -> Result<ClusterMap, TopologyError> {
+    plan_cluster_with_first_id(addresses, options, MachineId(0))
+}
+
+/// Like [`plan_cluster`], with machine ids from `first_id` on.
+pub fn plan_cluster_with_first_id(
+    addresses: Vec<MachineAddress>,
+    options: &TopologyOptions,
+    first_id: MachineId,
+) -> Result<ClusterMap, TopologyError> {
     let machine_count = addresses.len();
     if !(REPLICA_COUNT..=MAX_MACHINE_COUNT).contains(&machine_count) {
         return Err(TopologyError::MachineCount(machine_count));
@@ -103,7 +112,7 @@ pub fn plan_cluster(
     let machines = addresses.into_iter().zip(zones).map(|(address, zone)| MachineSpec { address, zone });
     let mut map = ClusterMap {
         version: 1,
-        machines: (0..).map(MachineId).zip(machines).collect(),
+        machines: (first_id.0..).map(MachineId).zip(machines).collect(),
         next_node_id: NodeId(1),
         ..ClusterMap::default()
     };
@@ -111,7 +120,9 @@ pub fn plan_cluster(
     map.extension.cluster_version = folkring_wire::build::get_supported_versions().newest;
     (map.extension.layout.plan, map.extension.wide.plan) = (options.plan, options.wide_plan);
     check_plan(&map)?;
-    (0..).zip(&options.core_counts).for_each(|(index, &count)| map.set_core_count(MachineId(index), count));
+    (first_id.0..)
+        .zip(&options.core_counts)
+        .for_each(|(index, &count)| map.set_core_count(MachineId(index), count));
     let counts =
         place_nodes(&mut map, options.shard_count).ok_or(TopologyError::TooFewMachines(machine_count))?;
     map.slot_owners =

@@ -21,6 +21,10 @@ pub enum BackupRequest {
     Completed { age_ms: u64 },
     /// Gives the current `Controls`.
     Controls,
+    /// Gives a `String` of JSON with the gateway's `settings` and `token_public_keys`.
+    Configuration,
+    /// Gives the revocation version and the `RevocationRecord`.
+    Revocations,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +35,9 @@ pub struct BackupStart {
     pub shard_slots: Vec<Slot>,
     /// Rises with each change of the controls.
     pub controls_version: u64,
+    pub revocation_version: u64,
+    /// Of the result of [`BackupRequest::Configuration`].
+    pub configuration_checksum: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

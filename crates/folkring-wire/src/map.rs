@@ -20,7 +20,9 @@ pub use self::controls::{ControlChange, ControlCommand, Controls};
 pub use self::extension::MapExtension;
 pub use self::layout::{Layout, Load, Plan};
 pub use self::layout_change::{LayoutChange, Override};
-pub use self::revocation::{Authorization, Revocations, TokenIdentity, compute_fingerprint};
+pub use self::revocation::{
+    Authorization, RevocationRecord, Revocations, TokenIdentity, compute_fingerprint,
+};
 pub use self::role::{RelayTier, Role};
 pub use self::time_floors::TimeFloors;
 pub use self::time_jump::{Expiry, ExpiryTimes, JumpKind, TimeJump};

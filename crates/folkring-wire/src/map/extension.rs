@@ -51,6 +51,9 @@ pub struct MapExtension {
     pub cluster_version: ClusterVersion,
     #[serde(skip)]
     pub finalization: Option<Finalization>,
+    /// Rises with each restore that keeps the keys; see [`super::ClusterMap::get_token_version`].
+    #[serde(skip)]
+    pub credential_generation: u32,
 }
 
 /// Defines the struct that stores the listed fields of [`MapExtension`], in their order.
@@ -85,6 +88,7 @@ define_stored_fields!(Format5Fields {
     control_command_ids: super::controls::CommandIds,
     cluster_version: ClusterVersion,
     finalization: Option<Finalization>,
+    credential_generation: u32,
 });
 
 /// To change a released layout, freeze its variant's type and append another variant.

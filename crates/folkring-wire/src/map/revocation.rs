@@ -1,20 +1,25 @@
 //! Revoked tokens, ordered by map versions rather than by clocks.
 //!
-//! A map's *revocation version* is the version of the last map that revoked anything. A token carries the one that its
-//! issuer knew, which tells a token from before a revocation of its subject from a later one. A write carries the one
-//! under which its gateway accepted the token, so a proxy can refuse it if the gateway has missed a revocation.
+//! A map's *revocation version* is the version of the last map that revoked anything. A write carries the one under which its
+//! gateway accepted the token, so a proxy can refuse it if the gateway has missed a revocation. A token carries the *token
+//! version* that its issuer knew, which tells a token from before a revocation of its subject from a later one. That is the
+//! revocation version, with the number of the restore that kept the keys in its high bits.
+
+mod record;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use folkring_book::{Subject, UnixMillis};
 use serde::{Deserialize, Serialize};
 
+pub use self::record::RevocationRecord;
 use crate::ClusterMap;
 
 /// Of token ids that have not expired, and of subjects. Every map entry repeats them, at about 40 bytes each.
 const MAX_REVOCATION_COUNT: usize = 50_000;
 /// Every write is refused if its gateway has missed this many revocations.
 const MAX_RECENT_COUNT: usize = 1_024;
+const MAP_VERSION_BITS: u32 = 48;
 
 /// The part that storage format 2 has too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,11 +32,11 @@ pub struct Revocations {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevocationVersions {
-    /// Subject to the highest revocation version of its invalid tokens.
+    /// Subject to the highest token version of its invalid tokens.
     subjects: BTreeMap<Subject, u64>,
     /// The last revocations in order: each one's map version, and the fingerprint of its token id or subject.
     recent: VecDeque<(u64, u32)>,
-    /// Upper bounds on the expiry and on the revocation version of the tokens whose entries were dropped. Tokens
+    /// Upper bounds on the expiry and on the token version of the tokens whose entries were dropped. Tokens
     /// within both stay invalid, so no wrong clock can make a revoked token valid again.
     dropped_bounds: (UnixMillis, u64),
 }
@@ -68,6 +73,11 @@ fn check_capacity(kind: &str, count: usize, is_known: bool) -> Result<(), String
 impl ClusterMap {
     pub fn get_revocation_version(&self) -> u64 {
         self.extension.revocation_versions.recent.back().map_or(0, |&(version, _)| version)
+    }
+
+    /// The `revocation_version` of a new token. It exceeds those of the clusters whose keys this one has kept.
+    pub fn get_token_version(&self) -> u64 {
+        u64::from(self.extension.credential_generation) << MAP_VERSION_BITS | self.get_revocation_version()
     }
 
     pub fn is_token_revoked(&self, token: TokenIdentity) -> bool {
@@ -124,7 +134,8 @@ impl ClusterMap {
         max_revocation_version: u64,
     ) -> Result<(), String> {
         // A higher value would also revoke tokens that are issued later.
-        let current_version = self.get_revocation_version().min(self.version);
+        let uncommitted_count = self.get_revocation_version().saturating_sub(self.version);
+        let current_version = self.get_token_version() - uncommitted_count;
         if max_revocation_version > current_version {
             return Err(format!(
                 "max_revocation_version {max_revocation_version} exceeds the cluster's revocation version {current_version}"
@@ -172,7 +183,7 @@ impl ClusterMap {
     }
 
     fn drop_expired_tokens(&mut self, now: UnixMillis) {
-        let version = self.get_revocation_version();
+        let version = self.get_token_version();
         let bounds = &mut self.extension.revocation_versions.dropped_bounds;
         // After a fast clock has set the bounds, a higher version would invalidate tokens that were issued since.
         if bounds.0 < now {

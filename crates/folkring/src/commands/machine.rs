@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use folkring_deployment::directory::ClusterDirectory;
-use folkring_deployment::initialize_machine;
 use folkring_deployment::local::start_session;
+use folkring_deployment::{initialize_machine, is_empty_founder, wait_for_bootstrap};
 use folkring_host::bundle::{Bundle, SavedMap};
 use folkring_host::machine::Machine;
 use folkring_node::supervisor::run_supervisor;
@@ -13,6 +13,7 @@ use folkring_wire::MachineId;
 use serde_json::json;
 
 use crate::globals::Globals;
+use crate::signals::run_until_signal;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,6 +23,10 @@ pub struct Arguments {
     /// replacement disk
     #[arg(long)]
     initialize: bool,
+    /// With an empty data directory, wait for `folkring cluster bootstrap` or for a cluster that has started. Unlike
+    /// --initialize, this may stay in a manifest
+    #[arg(long, conflicts_with = "initialize")]
+    await_bootstrap: bool,
     /// Only check that this binary can run the machine, with its bundle and its data directory, and exit
     #[arg(long, conflicts_with = "initialize")]
     check: bool,
@@ -32,7 +37,7 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct MachineOptions {
-    /// The machine's id, which is its index in the host list
+    /// The machine's id, which is its index in the host list, plus the first id that a restore has printed
     #[arg(long, value_name = "N", required_unless_present = "host", conflicts_with = "host")]
     machine_id: Option<u32>,
     /// The machine's name in the host list
@@ -77,6 +82,19 @@ fn find_machine(bundle: &Bundle, host: &str) -> Result<MachineId> {
     }
 }
 
+/// Returns false if a signal ends the wait.
+fn wait_for_permission(machine: &Machine) -> Result<bool> {
+    if !is_empty_founder(machine)? {
+        return Ok(true);
+    }
+    eprintln!(
+        "Machine {} has no data. It starts when another machine has the cluster's state, or when `folkring cluster \
+         bootstrap` starts a new cluster.",
+        machine.machine_id
+    );
+    Ok(crate::block_on(run_until_signal(wait_for_bootstrap(machine)))?.transpose()?.is_some())
+}
+
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     if arguments.new_session {
         start_session();
@@ -90,7 +108,9 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         });
     }
     if !arguments.initialize {
-        run_supervisor(&machine)?;
+        if !arguments.await_bootstrap || wait_for_permission(&machine)? {
+            run_supervisor(&machine)?;
+        }
         return globals
             .print_result(&json!({ "machine_id": machine_id }), || format!("Machine {machine_id} stopped."));
     }

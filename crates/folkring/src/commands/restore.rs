@@ -1,5 +1,6 @@
 //! `folkring restore`.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -8,14 +9,16 @@ use folkring_backup::{
 };
 use folkring_book::epoch::get_epoch_number;
 use folkring_book::{Revision, UnixMillis};
+use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::local::{DEFAULT_MACHINE_COUNT, allocate_addresses};
-use folkring_deployment::{StagedRestore, check_addresses};
+use folkring_deployment::{KeptCredentials, StagedRestore, check_addresses};
 use folkring_host::bundle::ClusterConfig;
-use folkring_topology::{TopologyOptions, plan_cluster};
-use folkring_wire::ClusterMap;
+use folkring_topology::{TopologyOptions, plan_cluster_with_first_id};
+use folkring_wire::map::RevocationRecord;
+use folkring_wire::{ClusterMap, MachineId};
 use serde_json::json;
 
-use super::cluster::{ArchiveOption, HostOptions, PlanOptions};
+use super::cluster::{ArchiveOption, HostOptions, PlanOptions, PublicNameOptions};
 use crate::display::create_progress_bar;
 use crate::globals::Globals;
 
@@ -43,7 +46,12 @@ pub struct Arguments {
     /// The number of shards [default: as for `cluster init`, or 8 for a local cluster]
     #[arg(long = "shards", value_name = "N")]
     shard_count: Option<usize>,
-    /// Override a setting
+    /// Accept the tokens, and keep the certificate authority and public endpoint, of the cluster in this directory
+    #[arg(long, value_name = "DIRECTORY")]
+    keep_credentials: Option<PathBuf>,
+    #[command(flatten)]
+    public_names: PublicNameOptions,
+    /// Override a setting of the backup; an empty value restores its default
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
     #[command(flatten)]
@@ -53,7 +61,7 @@ pub struct Arguments {
     skip_archive_checksums: bool,
 }
 
-fn plan_map(arguments: &Arguments) -> Result<ClusterMap> {
+fn plan_map(arguments: &Arguments, first_machine_id: MachineId) -> Result<ClusterMap> {
     let (mut addresses, core_counts) = arguments.hosts.read_hosts()?;
     let is_local = addresses.is_empty();
     if is_local {
@@ -67,18 +75,71 @@ fn plan_map(arguments: &Arguments) -> Result<ClusterMap> {
             wide_plan: arguments.plan.build_wide_plan(),
             core_counts,
         };
-    let map = ClusterMap { is_local, ..plan_cluster(addresses, &options)? };
+    // A local cluster has no certificates that an earlier machine's could be mistaken for.
+    let first_machine_id = if is_local { MachineId(0) } else { first_machine_id };
+    let map = ClusterMap { is_local, ..plan_cluster_with_first_id(addresses, &options, first_machine_id)? };
     if !is_local {
         check_addresses(&map, &[])?;
     }
     Ok(map)
 }
 
+/// Plans a map that keeps the revocations, and that has no machine id of the earlier clusters.
+fn plan_successor_map(
+    arguments: &Arguments,
+    mut revocations: RevocationRecord,
+    epoch: u32,
+) -> Result<ClusterMap> {
+    revocations.advance_generation(get_epoch_number(epoch)).map_err(anyhow::Error::msg)?;
+    let mut map = plan_map(arguments, revocations.get_first_machine_id())?;
+    map.import_revocations(revocations);
+    Ok(map)
+}
+
+async fn build_config(
+    arguments: &Arguments,
+    archive: &Archive,
+    revision: Revision,
+    credentials: Option<&KeptCredentials>,
+    is_local: bool,
+) -> Result<ClusterConfig> {
+    let mut config = ClusterConfig::default();
+    if let Some(KeptCredentials { config: kept, is_local: was_local, .. }) = credentials {
+        // These apply to the backup of a release that archived no settings.
+        config.settings = kept.settings.clone();
+        config.tls_names = kept.tls_names.clone();
+        // A local rehearsal must not send its clients to the real cluster's load balancer.
+        if is_local == *was_local {
+            (config.public_endpoint, config.loopback_tls) = (kept.public_endpoint.clone(), kept.loopback_tls);
+        }
+    }
+    if let Some(configuration) = archive.read_configuration(revision).await? {
+        config.settings = configuration.settings;
+    }
+    config.assign_settings(&arguments.settings)?;
+    config.assign_archive(arguments.archive.parse_location(is_local)?)?;
+    arguments.public_names.build_change().apply_to(&mut config)?;
+    Ok(config)
+}
+
+fn describe_credentials(credentials: &KeptCredentials) -> String {
+    let (token_count, subject_count) =
+        (credentials.revocations.count_tokens(), credentials.revocations.count_subjects());
+    let warning = match credentials.has_leader {
+        true => {
+            "The earlier cluster still has a leader and accepts the same tokens. Stop it before you start this one.\n"
+        }
+        false => "",
+    };
+    format!(
+        "Kept the credentials, with {token_count} revoked tokens and {subject_count} revoked subjects.\n{warning}"
+    )
+}
+
 pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     let directory = globals.require_cluster_directory()?;
-    let mut config = ClusterConfig::default();
-    config.assign_settings(&arguments.settings)?;
-    config.assign_archive(arguments.archive.parse_location(arguments.hosts.read_hosts()?.0.is_empty())?)?;
+    let earlier_directory = arguments.keep_credentials.as_ref().map(ClusterDirectory::new);
+    let mut credentials = earlier_directory.as_ref().map(KeptCredentials::read).transpose()?;
     let (revision, map, digest, snapshot_errors) = crate::block_on(async {
         let archive = Archive::open_existing(&arguments.location).await?;
         let catalog = Catalog::read(&archive).await?;
@@ -86,9 +147,24 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             Some(time) => Some(Timeline { archive: &archive, catalog: &catalog }.find_revision(time).await?),
             None => arguments.revision.map(Revision),
         })?;
-        let mut map = plan_map(&arguments)?;
-        map.extension.controls = archive.read_controls(revision).await?;
+        let first_map = plan_map(&arguments, MachineId(0))?;
+        let config =
+            build_config(&arguments, &archive, revision, credentials.as_ref(), first_map.is_local).await?;
+        let controls = archive.read_controls(revision).await?;
+        if let Some(credentials) = &mut credentials {
+            let revocations = archive.read_revocations().await?.unwrap_or_default();
+            credentials.merge_archive(
+                archive.get_cluster_id(),
+                &archive.list_token_keys().await?,
+                revocations,
+            )?;
+        }
         let reservation = EpochReservation::create(&archive, &catalog, revision, arguments.epoch).await?;
+        let mut map = match &credentials {
+            Some(kept) => plan_successor_map(&arguments, kept.revocations.clone(), reservation.epoch)?,
+            None => first_map,
+        };
+        map.extension.controls = controls;
         let map = Arc::new(ClusterMap { epoch: reservation.epoch, ..map });
         let begin_restore = || {
             let (staging, mut restore) =
@@ -111,7 +187,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             if let Some(location) = config.archive.as_ref().filter(|_| map.is_local) {
                 HistoryArchive::prepare_store(location, &*HistoryArchive::create_restore_store(location))?;
             }
-            staging.create_cluster().map(|()| (digest, snapshot_errors))
+            staging.create_cluster(credentials.as_ref()).map(|()| (digest, snapshot_errors))
         });
         match result {
             Ok(_) => reservation.record_cluster(&directory.read_config()?.cluster_id.to_string()),
@@ -122,7 +198,11 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
     })?;
 
     let (offer_count, state_hash) = (digest.offer_count, format!("{:016x}", digest.state_hash));
+    let (settings, first_machine_id) = (directory.read_config()?.settings, map.get_first_machine_id());
     let result = json!({
+        "settings": settings,
+        "first_machine_id": first_machine_id,
+        "is_earlier_cluster_running": credentials.as_ref().map(|credentials| credentials.has_leader),
         "revision": revision.to_string(),
         "epoch": get_epoch_number(map.epoch),
         "snapshot_errors": snapshot_errors,
@@ -137,11 +217,14 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         } else {
             format!(
                 "Copy {path}/bundle to every host and {path}/machine-N, where it exists, to the data directory of \
-                 host N (counted from 0). Then run `folkring machine` as for a new cluster."
+                 host N (counted from {first_machine_id}). Then run `folkring machine` as for a new cluster."
             )
         };
         let fallbacks: String = snapshot_errors.iter().map(|error| format!("Used an older snapshot, because {error}.\n")).collect();
         let halt = if map.controls().is_halted { "The market is halted, as it was then.\n" } else { "" };
-        format!("{fallbacks}Restored revision {revision}: {offer_count} open offers, state hash {state_hash}.\n{halt}{next_step}")
+        let overrides = Vec::from_iter(settings.iter().map(|(name, value)| format!("{name}={value}")));
+        let overrides = if overrides.is_empty() { "the defaults".to_owned() } else { overrides.join(", ") };
+        let kept = credentials.as_ref().map(describe_credentials).unwrap_or_default();
+        format!("{fallbacks}Restored revision {revision}: {offer_count} open offers, state hash {state_hash}.\nSettings: {overrides}.\n{kept}{halt}{next_step}")
     })
 }

@@ -53,7 +53,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             let directory = globals.require_cluster_directory()?;
             let mut operator = directory.open_operator()?;
             let is_confirmed = fetch_leader_map(&mut operator)?;
-            let version = operator.map().get_revocation_version();
+            let version = operator.map().get_token_version();
             let issued = directory.create_token_at_version(role, &subject, member_id, expires_in, version)?;
             if !is_confirmed {
                 eprintln!(
@@ -80,6 +80,12 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
                     .call_with_retry(request, async |mut stub, request| stub.revoke_token(request).await)
                     .await?)
             })?;
+            if let Ok(mut operator) =
+                globals.require_cluster_directory().and_then(|directory| directory.open_operator())
+            {
+                // `restore --keep-credentials` finds the revocation in the bundle's map if no backup has it.
+                fetch_leader_map(&mut operator)?;
+            }
             globals.print_result(&result, || format!("Revoked in map version {}.", result.map_version))
         }
     }

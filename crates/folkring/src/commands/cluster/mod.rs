@@ -2,6 +2,7 @@
 
 mod admin;
 mod archive_option;
+mod bootstrap;
 mod init;
 mod maintenance;
 mod public_name_options;
@@ -34,6 +35,8 @@ enum Command {
     Stop,
     /// Prepare a cluster of several hosts
     Init(init::Arguments),
+    /// Start a new cluster whose machines run with --await-bootstrap; a repetition changes nothing
+    Bootstrap(bootstrap::Arguments),
     #[command(flatten)]
     Admin(admin::Command),
     #[command(flatten)]
@@ -46,6 +49,7 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         Command::Status(arguments) => status::run(arguments, globals),
         Command::Stop => start::stop_cluster(globals),
         Command::Init(arguments) => init::run(arguments, globals),
+        Command::Bootstrap(arguments) => bootstrap::run(arguments, globals),
         Command::Admin(command) => admin::run(command, globals),
         Command::Maintenance(command) => maintenance::run(command, globals),
     }
