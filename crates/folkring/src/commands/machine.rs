@@ -8,6 +8,7 @@ use folkring_deployment::local::start_session;
 use folkring_deployment::{initialize_machine, is_empty_founder, wait_for_bootstrap};
 use folkring_host::bundle::{Bundle, SavedMap};
 use folkring_host::machine::Machine;
+use folkring_host::readiness::probe_own_machine;
 use folkring_node::supervisor::run_supervisor;
 use folkring_wire::MachineId;
 use serde_json::json;
@@ -30,6 +31,9 @@ pub struct Arguments {
     /// Only check that this binary can run the machine, with its bundle and its data directory, and exit
     #[arg(long, conflicts_with = "initialize")]
     check: bool,
+    /// Only check that this machine runs and that each of its nodes has caught up, and exit with status 1 otherwise
+    #[arg(long, conflicts_with_all = ["initialize", "check"])]
+    check_ready: bool,
     /// A local cluster's supervisor leaves the session of the command that starts it
     #[arg(long, hide = true)]
     new_session: bool,
@@ -105,6 +109,14 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         machine.check_files()?;
         return globals.print_result(&json!({ "machine_id": machine_id }), || {
             format!("This binary can run machine {machine_id}.")
+        });
+    }
+    if arguments.check_ready {
+        if let Some(problem) = probe_own_machine(&machine, machine.read_map()?.map)? {
+            bail!("machine {machine_id} is not ready: {problem}");
+        }
+        return globals.print_result(&json!({ "machine_id": machine_id }), || {
+            format!("Machine {machine_id} is ready.")
         });
     }
     if !arguments.initialize {
