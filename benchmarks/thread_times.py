@@ -51,7 +51,7 @@ def take_sample(binary: Path) -> Sample:
             if (process / "exe").readlink() != binary:
                 continue
             arguments = (process / "cmdline").read_text().split("\0")
-            role = arguments[2] if arguments[1] == "node" else "generator"
+            role = arguments[2] if arguments[1:2] == ["node"] else "generator"
             for thread in (process / "task").iterdir():
                 name = "" if thread.name == process.name else (thread / "comm").read_text().strip()
                 kind = name if name.startswith((role, "bench")) else f"{role} {name}".strip()
