@@ -5,6 +5,7 @@ mod events;
 mod records;
 mod requests;
 mod results;
+pub mod stream_codec;
 mod timestamp;
 
 pub use events::{ChangeEvent, convert_event_to_json};

@@ -1,6 +1,9 @@
 //! Conversions between the schema and the book's types lose nothing, and malformed columns are errors.
 
 use folkring_api::columns::{Decoder, Encoder, decode_changes, decode_offers};
+use folkring_api::stream_codec::{
+    append_operation, append_tagged_result, append_tagged_write, decode_plain_proposal,
+};
 use folkring_api::{decode_write, encode_compact_result, encode_write, v1};
 use folkring_book::*;
 use proptest::collection::vec;
@@ -79,6 +82,35 @@ fn create_operations(offer: Offer) -> [Operation; 7] {
     ]
 }
 
+fn create_results(offer: Offer, request_id: &str) -> [WriteResult; 6] {
+    let Offer { offer_id, version, member_id, give_good, quantity, filled_quantity, .. } = offer;
+    let create_fill = |index: u64| Fill {
+        offer_id,
+        version,
+        member_id: MemberId(member_id.0 >> (20 * index)),
+        give_good,
+        give_quantity: quantity,
+        receive_good: Good(index as u32),
+        receive_quantity: filled_quantity,
+    };
+    let receipt = Receipt {
+        proposal_id: request_id.into(),
+        solver: offer.client_reference.clone(),
+        revision: version,
+        committed_at: offer.expires_at.unwrap_or(0),
+        fills: (0..4).map(create_fill).collect(),
+    };
+    let reject = |cause| Rejection { current: Some((version, quantity % 2)), ..Rejection::new(cause) };
+    [
+        WriteResult::Rejected(reject(RejectionCause::StaleVersion { version })),
+        WriteResult::Rejected(reject(RejectionCause::StaleVersion { version }).with_leg(0)),
+        WriteResult::Rejected(reject(RejectionCause::OfferClosed { status: offer.status }).with_leg(7)),
+        WriteResult::Refused(Refusal::Unavailable),
+        WriteResult::Committed(Commit { revision: version, effect: Effect::Receipt(receipt) }),
+        WriteResult::Committed(Commit { revision: version, effect: Effect::Offer(offer) }),
+    ]
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
@@ -91,6 +123,53 @@ proptest! {
             let mut decoded = Vec::new();
             decoder.visit_changes(&encoder.take_columns().0, |change| decoded.push(change)).unwrap();
             prop_assert_eq!(decoded, expected);
+        }
+    }
+
+    #[test]
+    fn stream_codec_writes_the_bytes_of_the_generated_code(
+        offer in generate_offer(),
+        request_id in ".{0,128}",
+        tag in prop_oneof![Just(0), any::<u64>()],
+        want_count in prop_oneof![Just(1), Just(1024)],
+    ) {
+        for operation in create_operations(offer.clone()) {
+            let (operation, mut field, mut encoded) =
+                (encode_write(&request_id.as_str().into(), &operation), Vec::new(), Vec::new());
+            append_operation(&mut field, &operation);
+            append_tagged_write(&mut encoded, tag, &field);
+            let writes = vec![v1::TaggedWrite { tag, operation: Some(operation) }];
+            prop_assert_eq!(encoded, v1::WriteBatch { writes, send_time_us: None }.encode_to_vec());
+        }
+        let offer = Offer { wants: vec![offer.wants[0]; want_count].into(), ..offer };
+        for result in create_results(offer, &request_id) {
+            let stage_times = vec![v1::StageTime { stage: "tick".into(), duration_us: 5 }; tag as usize % 3];
+            let mut encoded = Vec::new();
+            append_tagged_result(&mut encoded, tag, &result, &stage_times);
+            let results = vec![v1::TaggedResult { tag, result: Some(encode_compact_result(&result)), stage_times }];
+            prop_assert_eq!(encoded, v1::WriteResultBatch { results, ..Default::default() }.encode_to_vec());
+        }
+    }
+
+    #[test]
+    fn plain_proposal_decodes_like_the_generated_code_after_any_change_of_one_byte(
+        offer in generate_offer(),
+        request_id in ".{1,16}",
+        byte in any::<u8>(),
+    ) {
+        let [.., proposal] = create_operations(offer);
+        let operation = Some(encode_write(&request_id.as_str().into(), &proposal));
+        let original = v1::TaggedWrite { tag: 300, operation }.encode_to_vec();
+        prop_assert_eq!(decode_plain_proposal(&original, &mut Vec::new()).unwrap().1, proposal);
+        for index in 0..=original.len() {
+            let (start, end) = original.split_at(index);
+            let replaced = [start, &[byte], end.get(1..).unwrap_or_default()].concat();
+            for input in [replaced, start.to_vec(), [start, &[byte], end].concat(), [&original, end].concat()] {
+                if let Some(decoded) = decode_plain_proposal(&input, &mut Vec::new()) {
+                    let expected = v1::TaggedWrite::decode(&input[..]).unwrap().operation.unwrap();
+                    prop_assert_eq!(decoded, decode_write(expected).unwrap());
+                }
+            }
         }
     }
 

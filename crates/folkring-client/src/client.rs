@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use folkring_api::v1::{self, Outcome, Reason};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
+use crate::encoded_write::EncodedWrite;
 use crate::pool::GatewayPool;
 use crate::retry::RetryPolicy;
 use crate::writer::{BATCH_WRITE_COUNT, Reply, Submission, build_failure_result, spawn_writer};
@@ -161,7 +162,7 @@ impl Client {
         let (reply, result) = oneshot::channel();
         // A failed send drops `reply`, which is reported below.
         let _ = self.submissions.send(vec![Submission {
-            operation,
+            write: EncodedWrite::new(&operation),
             route: Route::Usual,
             submitted_us: self.pool.get_time_us(),
             subject: None,
@@ -200,7 +201,7 @@ impl Client {
             let reply = Reply::Handler(handle_result.clone(), tag);
             match self.get_permits(&operation).try_acquire_owned() {
                 Ok(permit) => submissions.push(Submission {
-                    operation,
+                    write: EncodedWrite::new(&operation),
                     route,
                     submitted_us,
                     subject: None,

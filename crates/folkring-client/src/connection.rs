@@ -19,6 +19,7 @@ use folkring_tcp::{connect_to_any, resolve_host};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio_util::io::InspectReader;
+use tonic::client::Grpc;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -87,6 +88,17 @@ impl Connector {
     /// Like [`Self::create_stub`], for one streaming call.
     pub(crate) fn create_monitored_stub(&self, url: &str, progress: &MessageProgress) -> Result<Stub> {
         Ok(self.wrap_channel(self.create_counting_channel(url, progress.byte_count.clone())?))
+    }
+
+    /// Like [`Self::create_monitored_stub`], for a call with a codec of its own.
+    pub(crate) fn create_monitored_client(
+        &self,
+        url: &str,
+        progress: &MessageProgress,
+    ) -> Result<Grpc<InterceptedService<Channel, BearerToken>>> {
+        let channel = self.create_counting_channel(url, progress.byte_count.clone())?;
+        let client = Grpc::new(InterceptedService::new(channel, self.token.clone()));
+        Ok(client.max_decoding_message_size(MAX_RESPONSE_BYTES))
     }
 
     /// The `authorization` header that the next call would send.

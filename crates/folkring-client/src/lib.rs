@@ -8,6 +8,7 @@ mod client;
 mod conduct;
 mod connection;
 mod controls;
+mod encoded_write;
 mod error;
 mod feed;
 mod follower;

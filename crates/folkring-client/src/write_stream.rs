@@ -11,10 +11,14 @@ use folkring_api::v1::{self, Outcome, Reason};
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
+use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::AsciiMetadataValue;
 
 use crate::connection::MessageProgress;
+use crate::encoded_write::{EncodedBatch, WriteCodec};
 use crate::{Connector, Error, Result};
+
+const METHOD_PATH: &str = "/folkring.v1.ClearingHouse/StreamWrites";
 
 pub(crate) enum StreamEvent {
     Opened,
@@ -29,18 +33,18 @@ pub(crate) struct WriteStream {
     endpoint: String,
     token: AsciiMetadataValue,
     /// While this call finishes: the tokens and batches of the following ones.
-    next_calls: VecDeque<(AsciiMetadataValue, Vec<v1::WriteBatch>)>,
+    next_calls: VecDeque<(AsciiMetadataValue, Vec<EncodedBatch>)>,
     /// The gateway has asked for the end of this call.
     is_closing: bool,
     events: BoxStream<'static, Result<StreamEvent>>,
-    sender: UnboundedSender<v1::WriteBatch>,
+    sender: UnboundedSender<EncodedBatch>,
     /// No batch is transmitted before the gateway accepts the call, so a failure to open it is a refusal.
-    batches_before_open: Option<Vec<v1::WriteBatch>>,
+    batches_before_open: Option<Vec<EncodedBatch>>,
 }
 
 /// Is pending once between two ready batches. Otherwise tonic joins them into one HTTP/2 frame, of which the gateway
 /// receives nothing before its last byte.
-fn separate_messages(mut batches: UnboundedReceiver<v1::WriteBatch>) -> impl Stream<Item = v1::WriteBatch> {
+fn separate_messages(mut batches: UnboundedReceiver<EncodedBatch>) -> impl Stream<Item = EncodedBatch> {
     let (mut next_batch, mut was_ready) = (None, false);
     stream::poll_fn(move |context| {
         if next_batch.is_some() {
@@ -63,9 +67,14 @@ fn separate_messages(mut batches: UnboundedReceiver<v1::WriteBatch>) -> impl Str
 impl WriteStream {
     pub fn open(connector: &Connector, endpoint: &str, token: AsciiMetadataValue) -> Self {
         let (progress, (sender, batches)) = (MessageProgress::default(), unbounded());
-        let stub = connector.pin_token(token.clone()).create_monitored_stub(endpoint, &progress);
+        let client = connector.pin_token(token.clone()).create_monitored_client(endpoint, &progress);
         let call = async move {
-            let results = stub?.stream_writes(separate_messages(batches)).await?.into_inner();
+            let (mut client, request) = (client?, tonic::Request::new(separate_messages(batches)));
+            client.ready().await.map_err(|error| tonic::Status::from_error(error.into()))?;
+            let results = client
+                .streaming(request, PathAndQuery::from_static(METHOD_PATH), WriteCodec)
+                .await?
+                .into_inner();
             Ok(stream::iter([Ok(StreamEvent::Opened)]).chain(results.map_ok(StreamEvent::Results).err_into()))
         };
         Self {
@@ -81,7 +90,7 @@ impl WriteStream {
         }
     }
 
-    pub fn send_batch(&mut self, batch: v1::WriteBatch, token: &AsciiMetadataValue) {
+    pub fn send_batch(&mut self, batch: EncodedBatch, token: &AsciiMetadataValue) {
         if self.next_calls.back().map_or(self.is_closing || self.token != token, |call| call.0 != token) {
             self.next_calls.push_back((token.clone(), Vec::new()));
             if self.batches_before_open.is_none() {

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use folkring_api::stream_codec::append_tagged_write;
 use folkring_api::v1::{self, Outcome, Reason};
 use folkring_api::{MAX_BATCH_WRITE_COUNT, MAX_REQUEST_BYTES};
 use folkring_book::Refusal;
@@ -16,12 +17,13 @@ use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tonic::metadata::AsciiMetadataValue;
 
-use crate::client::{get_request_id, is_cancel};
+use crate::client::get_request_id;
 use crate::connection::decode_subject;
+use crate::encoded_write::EncodedWrite;
 use crate::pool::{Gateway, GatewayPool};
 use crate::retry::{AttemptFailure, RetryDecision};
 use crate::write_stream::{StreamEvent, WriteStream};
-use crate::{ClientOptions, Error, Operation, Result, ResultHandler, WriteObserver};
+use crate::{ClientOptions, Error, Result, ResultHandler, WriteObserver};
 
 pub(crate) const BATCH_WRITE_COUNT: usize = MAX_BATCH_WRITE_COUNT / 4;
 /// No valid write is as large, and a message that ends with such a write still fits in a request.
@@ -32,6 +34,7 @@ const MESSAGE_BYTES: usize = 32 << 10;
 /// Replaces that size for repeated writes, and while results take longer than `SLOW_RESULT_US`.
 const SLOW_MESSAGE_BYTES: usize = 4 << 10;
 const SLOW_RESULT_US: u64 = 1_000_000;
+const USUAL_WRITE_BYTES: usize = 144;
 /// About the time that a thread needs to wake up.
 const TIMER_RESOLUTION_US: u64 = if cfg!(target_os = "linux") { 200 } else { 1_000 };
 
@@ -57,7 +60,7 @@ impl Reply {
 }
 
 pub(crate) struct Submission {
-    pub operation: Operation,
+    pub write: EncodedWrite,
     pub route: Route,
     pub submitted_us: u64,
     /// That of the first transmission's token. Under another subject, a retry would be another write.
@@ -224,7 +227,7 @@ impl Writer {
     }
 
     fn add_write(&mut self, submission: Submission, now_us: u64) {
-        let (byte_count, route) = (submission.operation.encoded_len(), submission.route);
+        let (byte_count, route) = (submission.write.bytes.len(), submission.route);
         if byte_count <= BATCH_BYTES {
             return self.scheduler.submit_write(submission, route, now_us);
         }
@@ -272,7 +275,7 @@ impl Writer {
             None => (self.scheduler.handle_verdict(gateway.index, tag, is_commit, now_us), None),
         };
         let Some(FinishedWrite {
-            payload: Submission { mut operation, reply, submitted_us, .. },
+            payload: Submission { write, reply, submitted_us, .. },
             started_us,
             sent_us,
         }) = finished
@@ -301,7 +304,7 @@ impl Writer {
         match decision {
             Some(RetryDecision::ReportRefused) => result.set_outcome(Outcome::Refused),
             Some(_) => {
-                let request_id = get_request_id(&mut operation);
+                let request_id = std::mem::take(get_request_id(&mut write.decode_operation()));
                 result.set_outcome(Outcome::Unknown);
                 result.message =
                     format!("id {request_id:?} may have committed; last attempt: {}", result.message);
@@ -310,7 +313,7 @@ impl Writer {
         }
         if let Some(observe_write) = &self.observer {
             observe_write(
-                &operation,
+                &write.decode_operation(),
                 &result,
                 self.pool.created_at.into_std() + Duration::from_micros(started_us),
             );
@@ -349,7 +352,7 @@ impl Writer {
             self.update_token();
             self.update_streams();
             let probe = v1::WriteBatch { writes: Vec::new(), send_time_us: Some(now_us) };
-            find_stream(&mut self.streams, gateway).send_batch(probe, &self.token);
+            find_stream(&mut self.streams, gateway).send_batch(probe.encode_to_vec(), &self.token);
             self.pool.statistics.probe_count.fetch_add(1, Relaxed);
         }
         self.pool.statistics.write_move_count.store(self.scheduler.selector.move_count(), Relaxed);
@@ -392,29 +395,26 @@ impl Writer {
         self.pool.statistics.hedged_write_count.store(self.scheduler.hedge_count(), Relaxed);
     }
 
-    fn send_batch(&mut self, Batch { gateway, send_time_us, tags }: Batch, message_bytes: usize) {
+    fn send_batch(&mut self, Batch { gateway, send_time_us, mut tags }: Batch, message_bytes: usize) {
         let stream = find_stream(&mut self.streams, gateway);
-        let copy_write = |tag| v1::TaggedWrite {
-            tag,
-            operation: self.scheduler.get_payload(tag).map(|submission| submission.operation.clone()),
-        };
-        let mut writes = Vec::from_iter(tags.into_iter().map(copy_write));
+        let get_write =
+            |tag| &self.scheduler.get_payload(tag).expect("a new batch has only pending writes").write;
         // A gateway takes the cancels of a message first, but reads the messages in order.
-        if writes.len() > self.max_message_write_count {
-            writes.sort_by_key(|write| !write.operation.as_ref().is_some_and(is_cancel));
+        if tags.len() > self.max_message_write_count {
+            tags.sort_by_key(|&tag| !get_write(tag).is_cancel);
         }
-        let mut writes = writes.into_iter();
-        while writes.len() > 0 {
-            let mut byte_count = 0;
-            let fits = |write: &&v1::TaggedWrite| {
-                let has_room = byte_count < message_bytes;
-                byte_count += write.encoded_len();
-                has_room
-            };
-            let write_count =
-                writes.as_slice().iter().take(self.max_message_write_count).take_while(fits).count();
-            let writes = writes.by_ref().take(write_count).collect();
-            stream.send_batch(v1::WriteBatch { writes, send_time_us: Some(send_time_us) }, &self.token);
+        let mut tags = tags.into_iter();
+        while tags.len() > 0 {
+            let write_count = tags.len().min(self.max_message_write_count);
+            let mut message = Vec::with_capacity(message_bytes.min(write_count * USUAL_WRITE_BYTES) + 256);
+            for tag in tags.by_ref().take(write_count) {
+                append_tagged_write(&mut message, tag, &get_write(tag).bytes);
+                if message.len() >= message_bytes {
+                    break;
+                }
+            }
+            v1::WriteBatch { writes: Vec::new(), send_time_us: Some(send_time_us) }.encode_raw(&mut message);
+            stream.send_batch(message, &self.token);
             self.pool.statistics.write_message_count.fetch_add(1, Relaxed);
         }
     }
