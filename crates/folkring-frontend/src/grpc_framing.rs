@@ -136,12 +136,22 @@ impl RepeatedFieldWriter {
     }
 
     pub fn append_field(&mut self, field_number: u32, value: &impl Message) {
+        self.extend_message(1024, |buffer| prost::encoding::message::encode(field_number, value, buffer));
+    }
+
+    /// `elements` are whole fields.
+    pub fn append_elements(&mut self, elements: &[u8]) {
+        self.extend_message(elements.len() + 64, |buffer| buffer.extend_from_slice(elements));
+    }
+
+    /// A new message starts with room for `byte_count`.
+    fn extend_message(&mut self, byte_count: usize, append_fields: impl FnOnce(&mut Vec<u8>)) {
         if self.buffer.is_empty() || self.buffer.len() - self.header_offset >= TARGET_MESSAGE_BYTES {
             self.header_offset = self.buffer.len();
-            self.buffer.reserve(1024);
+            self.buffer.reserve(byte_count);
             self.buffer.extend(encode_header(0));
         }
-        prost::encoding::message::encode(field_number, value, &mut self.buffer);
+        append_fields(&mut self.buffer);
         let (header, message) = self.buffer[self.header_offset..].split_at_mut(HEADER_BYTES);
         header.copy_from_slice(&encode_header(message.len()));
     }

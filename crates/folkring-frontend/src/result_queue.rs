@@ -7,16 +7,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use folkring_book::{Commit, Effect, WriteResult};
-use folkring_wire::StageTimes;
 use tokio::sync::mpsc;
 
 use crate::fleets::Fleet;
 
 const MAX_RECEIVED_LIST_COUNT: usize = 256;
+/// What a list occupies besides its contents.
+const LIST_OVERHEAD_BYTES: usize = 64;
 
-/// A tag, its result, and for a sample of the results their stage times.
-pub type TaggedResult = (u64, WriteResult, Option<Box<StageTimes>>);
+/// Encoded elements of `WriteResultBatch.results`.
+pub type ResultList = Vec<u8>;
 
 /// A share of the fleet's unread bytes, which is released on drop.
 struct UnreadBytes {
@@ -48,12 +48,12 @@ impl Drop for UnreadBytes {
 
 #[derive(Clone)]
 pub struct ResultSender {
-    channel: mpsc::UnboundedSender<Vec<TaggedResult>>,
+    channel: mpsc::UnboundedSender<ResultList>,
     queued: Arc<UnreadBytes>,
 }
 
 pub struct ResultReceiver {
-    channel: mpsc::UnboundedReceiver<Vec<TaggedResult>>,
+    channel: mpsc::UnboundedReceiver<ResultList>,
     queued: Arc<UnreadBytes>,
 }
 
@@ -63,18 +63,27 @@ pub fn create_result_queue(fleet: Arc<Fleet>) -> (ResultSender, ResultReceiver) 
 }
 
 impl ResultSender {
+    pub fn fleet(&self) -> &Fleet {
+        &self.queued.fleet
+    }
+
+    /// Differs between queues that exist at the same time.
+    pub fn get_queue_id(&self) -> usize {
+        Arc::as_ptr(&self.queued).addr()
+    }
+
     /// Discards `results` if the client has disconnected.
-    pub fn send_results(&self, results: Vec<TaggedResult>) {
-        self.queued.add_bytes(results.iter().map(compute_size).sum());
+    pub fn send_results(&self, results: ResultList) {
+        self.queued.add_bytes(compute_size(&results));
         let _ = self.channel.send(results);
     }
 }
 
 impl ResultReceiver {
     /// Fills the empty `lists`, and returns false after the last one. Cancelling the future loses no result.
-    pub async fn receive_results(&mut self, lists: &mut Vec<Vec<TaggedResult>>) -> bool {
+    pub async fn receive_results(&mut self, lists: &mut Vec<ResultList>) -> bool {
         let list_count = self.channel.recv_many(lists, MAX_RECEIVED_LIST_COUNT).await;
-        self.queued.release_bytes(lists.iter().flatten().map(compute_size).sum());
+        self.queued.release_bytes(lists.iter().map(compute_size).sum());
         list_count > 0
     }
 
@@ -97,33 +106,21 @@ impl AsRef<[u8]> for TrackedMessages {
     }
 }
 
-fn compute_size((_, result, _): &TaggedResult) -> usize {
-    let heap_byte_count = match result {
-        WriteResult::Committed(Commit { effect: Effect::Offer(offer), .. }) => size_of_val(&*offer.wants),
-        WriteResult::Committed(Commit { effect: Effect::Receipt(receipt), .. }) => {
-            size_of_val(&*receipt.fills)
-        }
-        _ => 0,
-    };
-    size_of::<TaggedResult>() + heap_byte_count
+fn compute_size(results: &ResultList) -> usize {
+    LIST_OVERHEAD_BYTES + results.len()
 }
 
 #[cfg(test)]
 mod tests {
-    use folkring_book::{Good, Offer, Revision, Want};
-
     use super::*;
 
     #[tokio::test]
     async fn counts_unread_results_of_all_streams_until_they_are_read_or_dropped() {
         let fleet = Arc::<Fleet>::default();
-        let wants = vec![Want { good: Good(1), limit_give: 1, limit_receive: 1 }; 1024].into();
-        let effect = Effect::Offer(Offer { wants, ..Offer::default() });
-        let result = WriteResult::Committed(Commit { revision: Revision(1), effect });
         let mut queues: Vec<_> = (0..2).map(|_| create_result_queue(fleet.clone())).collect();
         for (sender, _) in &queues {
             assert!(fleet.check_unread_results().is_ok());
-            sender.send_results(vec![(0, result.clone(), None); 3000]);
+            sender.send_results(vec![0; 70 << 20]);
         }
         assert!(fleet.check_unread_results().is_err());
         assert!(queues[0].1.receive_results(&mut Vec::new()).await);

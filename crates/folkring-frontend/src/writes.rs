@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 
 use async_stream::try_stream;
 use bytes::Bytes;
+use folkring_api::stream_codec::decode_plain_proposal;
 use folkring_api::v1::tagged_write::Operation as ApiOperation;
 use folkring_api::v1::{self, Outcome};
 use folkring_api::{decode_write, encode_compact_result};
-use folkring_book::{Refusal, Rejection, WriteRequest, WriteResult};
+use folkring_book::limits::MAX_LEG_COUNT;
+use folkring_book::{Leg, Operation, Refusal, Rejection, RequestId, WriteRequest, WriteResult};
 use folkring_gateway::WriteClass;
 use folkring_wire::StageTimes;
 use folkring_wire::task::PreparedWrite;
@@ -29,7 +31,6 @@ use crate::intake::{
 };
 use crate::metrics::OperationKind;
 use crate::result_queue::{ResultSender, create_result_queue};
-use crate::timing::encode_stage_times;
 
 /// The number of `WriteResultBatch.tick_feedback`.
 const TICK_FEEDBACK_FIELD_NUMBER: u32 = 2;
@@ -57,6 +58,24 @@ fn push_overload_refusals(writer: &mut RepeatedFieldWriter, tags: impl Iterator<
     }
 }
 
+fn convert_write(operation: ApiOperation) -> ApiResult<(RequestId, Operation)> {
+    decode_write(operation).map_err(|error| ApiError::invalid_argument(error.0))
+}
+
+/// A proposal can take the allocation of `spare_legs`.
+#[inline]
+fn decode_tagged_write(
+    tag: u64,
+    write: &[u8],
+    spare_legs: &mut Vec<Leg>,
+) -> ApiResult<(RequestId, Operation)> {
+    if let Some(proposal) = decode_plain_proposal(write, spare_legs) {
+        return Ok(proposal);
+    }
+    let create_error = || ApiError::invalid_argument(format!("the write with tag {tag} has no operation"));
+    convert_write(v1::TaggedWrite::decode(write)?.operation.ok_or_else(create_error)?)
+}
+
 impl Service {
     pub async fn submit_write(
         &self,
@@ -65,7 +84,7 @@ impl Service {
     ) -> ApiResult<(v1::WriteResult, StageTimes)> {
         caller.fleet.check_unread_responses()?;
         let (result, stage_times) =
-            match self.prepare_write(caller, operation, &mut Vec::with_capacity(256))? {
+            match self.prepare_write(caller, convert_write(operation)?, &mut Vec::with_capacity(256))? {
                 Ok(write) => self.core.submit_write(caller.fleet.clone(), write).await,
                 Err(rejection) => (WriteResult::Rejected(rejection), StageTimes::default()),
             };
@@ -76,11 +95,9 @@ impl Service {
     fn prepare_write(
         &self,
         caller: &Caller,
-        operation: ApiOperation,
+        (request_id, operation): (RequestId, Operation),
         buffer: &mut Vec<u8>,
     ) -> ApiResult<Result<Write, Rejection>> {
-        let (request_id, operation) =
-            decode_write(operation).map_err(|error| ApiError::invalid_argument(error.0))?;
         match operation.member_id() {
             Some(member_id) => caller.check_member_access(member_id)?,
             None => caller.check_proposal_access()?,
@@ -136,12 +153,7 @@ impl Service {
                         if !is_open {
                             break;
                         }
-                        for (tag, result, stage_times) in results.iter().flatten() {
-                            let result = Some(encode_compact_result(result));
-                            let stage_times = stage_times.as_deref().map(encode_stage_times).unwrap_or_default();
-                            writer.push_element(&v1::TaggedResult { tag: *tag, result, stage_times });
-                        }
-                        results.clear();
+                        results.drain(..).for_each(|list| writer.append_elements(&list));
                     }
                     message = reader.read_message(), if input_status.is_none() && !intake.is_full() => {
                         if let Ok(Some(batch)) = &message {
@@ -220,27 +232,21 @@ impl Service {
             self.refuse_group(caller, group, writer);
             return Ok(());
         }
-        let mut batch = Batch::new(caller.fleet.clone(), sender.clone(), group);
-        let mut buffer = Vec::with_capacity(256);
+        let mut batch = Batch::with_capacity(group.writes.len());
+        let (mut buffer, mut spare_legs) = (Vec::with_capacity(256), Vec::with_capacity(MAX_LEG_COUNT));
         for (tag, encoded_write) in list_writes(group) {
-            let operation =
-                v1::TaggedWrite::decode(encoded_write).map_err(ApiError::from).and_then(|write| {
-                    write.operation.ok_or_else(|| {
-                        ApiError::invalid_argument(format!("the write with tag {tag} has no operation"))
-                    })
-                });
-            let result =
-                match operation.and_then(|operation| self.prepare_write(caller, operation, &mut buffer)) {
-                    Ok(Ok(write)) => {
-                        batch.push_write(tag, write);
-                        continue;
-                    }
-                    Ok(Err(rejection)) => (&WriteResult::Rejected(rejection)).into(),
-                    Err(error) => error.to_write_result(),
-                };
+            let write = decode_tagged_write(tag, encoded_write, &mut spare_legs);
+            let result = match write.and_then(|write| self.prepare_write(caller, write, &mut buffer)) {
+                Ok(Ok(Write { prepared, kind })) => {
+                    batch.push_write(prepared, (tag, kind), &mut spare_legs);
+                    continue;
+                }
+                Ok(Err(rejection)) => (&WriteResult::Rejected(rejection)).into(),
+                Err(error) => error.to_write_result(),
+            };
             writer.push_element(&v1::TaggedResult { tag, result: Some(result), ..Default::default() });
         }
-        self.core.submit_batch(batch, permit)
+        self.core.submit_batch(batch, sender.clone(), permit)
     }
 }
 

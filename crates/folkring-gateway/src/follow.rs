@@ -46,12 +46,8 @@ fn compute_filter_size(context: &Context) -> usize {
     context.settings.stale_filter_entries * (scale / 2.0).round().clamp(1.0, 4.0) as usize
 }
 
-/// A filter that is enlarged for the planned load fills within seconds of that load, so huge pages waste no memory.
 fn create_filter(context: &Context, start: Revision) -> StaleFilter {
-    let entry_count = compute_filter_size(context);
-    let advise_huge_pages =
-        context.advise_huge_pages.filter(|_| entry_count > context.settings.stale_filter_entries);
-    StaleFilter::with_huge_pages(entry_count, start, advise_huge_pages)
+    StaleFilter::with_huge_pages(compute_filter_size(context), start, context.advise_huge_pages)
 }
 
 impl Gateway {

@@ -115,8 +115,13 @@ impl Joins {
         self.started_check_id + 1
     }
 
+    /// A map keeps the capacity of its last burst, after which every access to its few entries misses the CPU's cache.
+    /// Call it when a batch has been added, because the map is then at its largest.
     pub(crate) fn shrink_storage(&mut self) {
-        crate::proxy_link::shrink_sparse_map(&mut self.retries);
+        let entry_count = self.retries.len().max(128);
+        if self.retries.capacity() > 8 * entry_count {
+            self.retries.shrink_to(2 * entry_count);
+        }
     }
 
     /// Returns the id of a check that the caller must start now, as a `Task::ReadRevocationVersion`.

@@ -20,6 +20,7 @@ mod reads;
 mod reply_window;
 mod request;
 mod result_pacer;
+mod sequence_map;
 mod stale_filter;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -31,10 +32,10 @@ use folkring_book::{Refusal, RejectionReason, Revision, UnknownCause, WriteResul
 use folkring_role::delay::estimate_own_delay;
 use folkring_role::{Context, Pacer, RoleMachine};
 use folkring_stream::{GapPolicy, Subscriber};
-use folkring_wire::codec::{decode_value, decode_values};
+use folkring_wire::codec::{decode_value, take_value};
 use folkring_wire::query::{ShardQuery, ShardReply};
 use folkring_wire::status::{FEEDS_GAUGE, REQUESTS_GAUGE, RoleStatus};
-use folkring_wire::task::{PreparedWrite, Response, Submission, Task, TimedResponse};
+use folkring_wire::task::{PreparedWrite, Response, Submission, Task, take_response};
 use folkring_wire::{Instant, Message, NodeId, StageTimes};
 use rustc_hash::FxHashSet;
 
@@ -124,36 +125,56 @@ impl Gateway {
         }
     }
 
-    /// Starts loading the memory that [`Self::submit_write`] reads for the writes of `batch`.
+    /// Starts loading the memory that [`Self::screen_write`] reads for the writes of `batch`.
     pub fn prefetch_batch<T>(&self, batch: &PreparedBatch<T>) {
         batch.prefetch_contents().iter().for_each(|leg| self.filter.prefetch_entry(leg.offer_id));
     }
 
     pub fn submit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {
+        match self.find_immediate_result(context, &write) {
+            Some(result) => self.answer_write(ticket, None, result),
+            None => self.admit_write(context, ticket, &write),
+        }
+    }
+
+    /// The first half of [`Self::submit_write`] for a streamed write, which spares most proposals a ticket and an output.
+    /// The caller holds a result while [`Self::is_holding_results`]. Without a result, it calls [`Self::admit_write`].
+    #[inline]
+    pub fn screen_write(&mut self, context: &Context, write: &PreparedWrite) -> Option<WriteResult> {
+        let result = self.find_immediate_result(context, write);
+        self.result_pacer.has_screened_results |= result.is_some();
+        result
+    }
+
+    /// Whether the results of streamed writes still wait, as of the last poll, so that they can share a packet.
+    pub fn is_holding_results(&self) -> bool {
+        self.result_pacer.is_holding_results()
+    }
+
+    #[inline]
+    fn find_immediate_result(&mut self, context: &Context, write: &PreparedWrite) -> Option<WriteResult> {
         self.statistics.submitted_count += 1;
         if !self.can_serve(context) {
-            return self.answer_write(ticket, None, WriteResult::Refused(Refusal::Unavailable));
+            return Some(WriteResult::Refused(Refusal::Unavailable));
         }
         if let Err(refusal) = self.rate_limiter.admit_write(context, &write.request) {
-            return self.answer_write(ticket, None, WriteResult::Refused(refusal));
+            return Some(WriteResult::Refused(refusal));
         }
-        if self.reject_if_stale(context, ticket, None, &write) {
-            return;
-        }
-        match self.joins.add_attempt(context, ticket, &write) {
+        self.reject_if_stale(context, write)
+    }
+
+    /// Only for a write to which [`Self::screen_write`] has just given no result.
+    pub fn admit_write(&mut self, context: &mut Context, ticket: u64, write: &PreparedWrite) {
+        match self.joins.add_attempt(context, ticket, write) {
             Attempt::Joined => self.statistics.joined_count += 1,
             Attempt::Excess => self.refuse_write(ticket, None),
             Attempt::First => {
-                let join_key = JoinKey::new(&write);
+                let join_key = JoinKey::new(write);
                 if self.proxy_link.has_credit(context)
-                    && self.admission.try_bypass_queue(context, &self.proxy_link, ticket, &write)
+                    && self.admission.try_bypass_queue(context, &self.proxy_link, ticket, write)
                 {
-                    self.proxy_link.submit_task(
-                        context,
-                        Caller::Write { ticket, join_key },
-                        &Task::Write(write),
-                    );
-                } else if self.admission.try_enqueue(context, ticket, write) {
+                    self.proxy_link.submit_write(context, Caller::Write { ticket, join_key }, write);
+                } else if self.admission.try_enqueue(context, ticket, write.clone()) {
                     self.statistics.delayed_count += 1;
                 } else {
                     self.refuse_write(ticket, join_key);
@@ -237,22 +258,16 @@ impl Gateway {
         context.now < self.revocations_valid_until && !self.reachability.is_unreachable(context)
     }
 
-    fn reject_if_stale(
-        &mut self,
-        context: &Context,
-        ticket: u64,
-        join_key: Option<JoinKey>,
-        write: &PreparedWrite,
-    ) -> bool {
-        let Some(rejection) = self.filter.find_rejection(write) else { return false };
+    #[inline]
+    fn reject_if_stale(&mut self, context: &Context, write: &PreparedWrite) -> Option<WriteResult> {
+        let rejection = self.filter.find_rejection(write)?;
         if context.map().controls().find_refusal(&write.request).is_some()
             || !self.filter_lease.allows_rejection(context, write, || self.joins.request_check())
         {
-            return false;
+            return None;
         }
         self.statistics.filtered_count += 1;
-        self.answer_write(ticket, join_key, WriteResult::Rejected(rejection));
-        true
+        Some(WriteResult::Rejected(rejection))
     }
 
     fn refuse_write(&mut self, ticket: u64, join_key: Option<JoinKey>) {
@@ -282,10 +297,13 @@ impl Gateway {
         self.outputs.push(GatewayOutput::Write { ticket, result, stage_times });
     }
 
-    fn handle_responses(&mut self, context: &mut Context, from: NodeId, responses: &[u8]) {
+    fn handle_responses(&mut self, context: &mut Context, from: NodeId, mut responses: &[u8]) {
         // An empty message says that committed results wait for the shards. A resend would only load those further.
         let (mut has_reached_leader, mut stage_times) = (responses.is_empty(), StageTimes::default());
-        for (task_id, new_times, response) in decode_values::<TimedResponse>(responses) {
+        while !responses.is_empty() {
+            // The parts of a `TimedResponse`.
+            let (task_id, new_times): (u64, Option<StageTimes>) = take_value(&mut responses);
+            let response = take_response(&mut responses);
             stage_times = new_times.unwrap_or(stage_times);
             has_reached_leader |=
                 matches!(response, Response::Revision { .. } | Response::Write(WriteResult::Committed(_)));
@@ -364,8 +382,9 @@ impl Gateway {
             self.admission.take_next(context, &self.proxy_link)
         {
             let join_key = JoinKey::new(&write);
-            if !self.reject_if_stale(context, ticket, join_key, &write) {
-                self.proxy_link.submit_task(context, Caller::Write { ticket, join_key }, &Task::Write(write));
+            match self.reject_if_stale(context, &write) {
+                Some(rejection) => self.answer_write(ticket, join_key, rejection),
+                None => self.proxy_link.submit_write(context, Caller::Write { ticket, join_key }, &write),
             }
         }
     }

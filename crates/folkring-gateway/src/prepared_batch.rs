@@ -1,8 +1,8 @@
 //! Carries prepared writes from a connection's thread to the event loop in two allocations.
 //!
 //! A small block that one thread allocates and another frees costs each of them a transfer of cache lines between
-//! cores, which no prefetch can hide. So the legs of all proposals travel in one array, and each thread frees the
-//! lists that it has allocated. See `journal/large-machine-write-path.md`.
+//! cores, which no prefetch can hide. So the legs of all proposals travel in one array, and each thread
+//! reuses one list for them. See `journal/large-machine-write-path.md`.
 
 use folkring_book::limits::MAX_LEG_COUNT;
 use folkring_book::store::prefetch_address;
@@ -23,14 +23,24 @@ impl<T> PreparedBatch<T> {
         Self { writes: Vec::with_capacity(write_count), legs: Vec::new() }
     }
 
+    pub fn len(&self) -> usize {
+        self.writes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    /// `spare_legs` receives the allocation of a proposal's legs.
     #[inline]
-    pub fn push_write(&mut self, mut write: PreparedWrite, value: T) {
+    pub fn push_write(&mut self, mut write: PreparedWrite, value: T, spare_legs: &mut Vec<Leg>) {
         let first_leg_index = self.legs.len();
         if let Operation::Propose(proposal) = &mut write.request.operation {
             if self.legs.is_empty() {
                 self.legs.reserve(self.writes.capacity() * MAX_LEG_COUNT);
             }
-            self.legs.extend(std::mem::take(&mut proposal.legs));
+            *spare_legs = std::mem::take(&mut proposal.legs);
+            self.legs.append(spare_legs);
         }
         self.writes.push((write, value, self.legs.len() - first_leg_index));
     }
@@ -42,15 +52,29 @@ impl<T> PreparedBatch<T> {
         &self.legs
     }
 
-    pub fn into_writes(self) -> impl Iterator<Item = (PreparedWrite, T)> {
-        let mut first_leg_index = 0;
-        self.writes.into_iter().map(move |(mut write, value, leg_count)| {
-            if let Operation::Propose(proposal) = &mut write.request.operation {
-                proposal.legs = self.legs[first_leg_index..][..leg_count].to_vec();
-                first_leg_index += leg_count;
-            }
-            (write, value)
-        })
+    /// `spare_legs` is scratch space.
+    #[inline]
+    pub fn visit_writes(
+        mut self,
+        spare_legs: &mut Vec<Leg>,
+        mut visit_write: impl FnMut(&PreparedWrite, &T),
+    ) {
+        let mut legs = &self.legs[..];
+        for (write, value, leg_count) in &mut self.writes {
+            spare_legs.clear();
+            spare_legs
+                .extend_from_slice(legs.split_off(..*leg_count).expect("each write has added its legs"));
+            swap_legs(write, spare_legs);
+            visit_write(write, value);
+            swap_legs(write, spare_legs);
+        }
+    }
+}
+
+#[inline]
+fn swap_legs(write: &mut PreparedWrite, legs: &mut Vec<Leg>) {
+    if let Operation::Propose(proposal) = &mut write.request.operation {
+        std::mem::swap(&mut proposal.legs, legs);
     }
 }
 
@@ -86,8 +110,10 @@ mod tests {
             (PreparedWrite::new(request, &mut Vec::new()).unwrap(), leg_count)
         };
         let (expected, mut batch) = ([0, 3, 8, 0, 5].map(build_write), PreparedBatch::with_capacity(1));
-        expected.iter().for_each(|(write, value)| batch.push_write(write.clone(), *value));
+        expected.iter().for_each(|(write, value)| batch.push_write(write.clone(), *value, &mut Vec::new()));
         assert_eq!(batch.prefetch_contents().len(), 16);
-        assert_eq!(Vec::from_iter(batch.into_writes()), expected);
+        let mut visited = Vec::new();
+        batch.visit_writes(&mut Vec::new(), |write, value| visited.push((write.clone(), *value)));
+        assert_eq!(visited, expected);
     }
 }

@@ -14,12 +14,13 @@ use folkring_role::{Context, Pacer};
 use folkring_route::SwitchCause;
 use folkring_wire::codec::append_value;
 use folkring_wire::credit::Demand;
-use folkring_wire::task::{Response, Task};
+use folkring_wire::task::{PreparedWrite, Response, Task, append_submission};
 use folkring_wire::{Instant, Message, NodeId, Stage, StageTimes, Tick};
 use rustc_hash::FxHashMap;
 
 use crate::joins::JoinKey;
 use crate::paths::{Paths, get_origin};
+use crate::sequence_map::SequenceMap;
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// Without any sign of a loss, a task is resent after this many `proxy_timeout`s.
@@ -92,7 +93,7 @@ pub(crate) struct ProxyLink {
     /// The credits taken since the last batch, which left at `batch_sent_at`.
     batch_weight: usize,
     batch_sent_at: Instant,
-    sent: FxHashMap<u64, SentTask>,
+    sent: SequenceMap<SentTask>,
     /// The send time and the task ids of each batch, oldest first. Completed tasks are removed only from the first.
     sent_batches: VecDeque<(Instant, Vec<u64>)>,
     /// The standby that has copies of the batches up to this send time.
@@ -113,15 +114,6 @@ pub(crate) struct ProxyLink {
     timeout_pacer: Pacer,
 }
 
-/// A map keeps the capacity of its last burst, after which every access to its few entries misses the CPU's cache.
-/// Call it when a batch has been added, because `map` is then at its largest.
-pub(crate) fn shrink_sparse_map<K: Eq + std::hash::Hash, V>(map: &mut FxHashMap<K, V>) {
-    let entry_count = map.len().max(128);
-    if map.capacity() > 8 * entry_count {
-        map.shrink_to(2 * entry_count);
-    }
-}
-
 impl ProxyLink {
     pub(crate) fn new(context: &Context) -> Self {
         Self {
@@ -129,7 +121,7 @@ impl ProxyLink {
             unsent: Vec::new(),
             batch_weight: 0,
             batch_sent_at: Instant::default(),
-            sent: FxHashMap::default(),
+            sent: SequenceMap::new(),
             sent_batches: VecDeque::new(),
             hedged_until: None,
             in_flight_weight: 0,
@@ -156,17 +148,31 @@ impl ProxyLink {
         self.batch_weight >= self.credits.compute_batch_limit(interval)
     }
 
+    /// `task` is no write.
     pub(crate) fn submit_task(&mut self, context: &mut Context, caller: Caller, task: &Task) {
-        let (weight, total_weight) = match task {
-            Task::Write(write) => (write.compute_credit_count(), write.compute_in_flight_weight()),
-            _ => (0, 0),
-        };
+        self.start_task(context, caller, (0, 0), |buffer, task_id| append_value(buffer, &(task_id, task)));
+    }
+
+    pub(crate) fn submit_write(&mut self, context: &mut Context, caller: Caller, write: &PreparedWrite) {
+        let weights = (write.compute_credit_count(), write.compute_in_flight_weight());
+        self.start_task(context, caller, weights, |buffer, task_id| {
+            append_submission(buffer, task_id, write)
+        });
+    }
+
+    fn start_task(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        (weight, total_weight): (usize, usize),
+        append_task: impl FnOnce(&mut Vec<u8>, u64),
+    ) {
         self.in_flight_weight += weight;
         self.batch_weight += weight;
         self.credits.take_credits(context.now, weight);
         self.last_task_id += 1;
         let start = self.buffer.len();
-        append_value(&mut self.buffer, &(self.last_task_id, task));
+        append_task(&mut self.buffer, self.last_task_id);
         let state = TaskState {
             caller,
             weight,
@@ -209,7 +215,7 @@ impl ProxyLink {
                 },
             );
         }
-        shrink_sparse_map(&mut self.sent);
+        self.sent.shrink_storage();
         if let Some(target) = target {
             let demand = self.credits.take_demand(self.queued_weight);
             self.send_submissions(context, target, self.tick, demand, submissions);
@@ -340,9 +346,8 @@ impl ProxyLink {
                 task.remove_copy(target);
             }
         }
-        let mut task_ids: Vec<_> =
-            self.sent.iter().filter(|(_, task)| task.target == target).map(|(&task_id, _)| task_id).collect();
-        task_ids.sort_unstable();
+        let task_ids: Vec<_> =
+            self.sent.iter().filter(|(_, task)| task.target == target).map(|(task_id, _)| task_id).collect();
         task_ids.into_iter().for_each(|task_id| self.resend_task(context, task_id, may_have_run));
     }
 
@@ -403,8 +408,7 @@ impl ProxyLink {
         }
         let (now, current_target) = (context.now, self.paths.get_current_target(context));
         let overdue = self.sent.iter().filter(|(_, task)| now >= task.sent_at + timeout);
-        let mut task_ids: Vec<_> = overdue.map(|(&task_id, _)| task_id).collect();
-        task_ids.sort_unstable();
+        let task_ids: Vec<_> = overdue.map(|(task_id, _)| task_id).collect();
         let mut completions = Vec::new();
         for task_id in task_ids {
             let Some(task) = self.sent.get(&task_id) else { continue };

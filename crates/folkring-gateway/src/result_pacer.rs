@@ -15,23 +15,29 @@ pub const STREAMED_TICKET_FLAG: u64 = 1;
 #[derive(Default)]
 pub(crate) struct ResultPacer {
     held: Vec<GatewayOutput>,
+    /// Whether the front end holds results that have no output.
+    pub has_screened_results: bool,
     deadline: Option<Instant>,
 }
 
 impl ResultPacer {
+    pub fn is_holding_results(&self) -> bool {
+        self.deadline.is_some()
+    }
+
     /// Moves results from `outputs` to the pacer, or back once they are due.
     pub fn pace_results(&mut self, context: &mut Context, outputs: &mut Vec<GatewayOutput>, is_busy: bool) {
         let has_commit = outputs
             .iter()
             .any(|output| matches!(output, GatewayOutput::Write { result: WriteResult::Committed(_), .. }));
         if has_commit || !is_busy || self.deadline.is_some_and(|deadline| context.now >= deadline) {
-            self.deadline = None;
+            (self.deadline, self.has_screened_results) = (None, false);
             return outputs.append(&mut self.held);
         }
         self.held.extend(outputs.extract_if(.., |output| {
             matches!(output, GatewayOutput::Write { ticket, .. } if *ticket & STREAMED_TICKET_FLAG != 0)
         }));
-        if !self.held.is_empty() {
+        if !self.held.is_empty() || self.has_screened_results {
             context.request_poll(*self.deadline.get_or_insert(context.now + context.get_tick_length()));
         }
     }
@@ -69,6 +75,12 @@ mod tests {
             }));
             pacer.pace_results(context, &mut outputs, is_busy);
             assert_eq!(outputs.len(), expected_count, "at {time_ms} ms");
+        }
+        pacer.has_screened_results = true;
+        for (time_ms, is_holding) in [(10, true), (14, true), (15, false), (16, false)] {
+            context.now = Instant(time_ms * 1_000);
+            pacer.pace_results(context, &mut Vec::new(), true);
+            assert_eq!(pacer.is_holding_results(), is_holding, "at {time_ms} ms");
         }
     }
 }

@@ -34,6 +34,8 @@ struct Entry {
 const PAGE_ENTRY_BITS: u32 = 8;
 /// 16 MiB, of which the huge pages cover at least seven eighths at any alignment.
 const LARGE_PAGE_ENTRY_BITS: u32 = 18;
+/// A table with this many small pages is about to fill, so it starts again on large ones, which waste no memory then.
+const MAX_SMALL_PAGE_COUNT: usize = 1024;
 /// Changes are applied in groups of this size. Their cache and TLB misses overlap only in a loop that does
 /// nothing else; see `journal/role-limits.md`.
 const GROUP_CHANGE_COUNT: usize = 256;
@@ -43,6 +45,7 @@ pub struct StaleFilter {
     /// Direct-mapped by offer id.
     pages: Vec<Option<Box<[Entry]>>>,
     page_entry_bits: u32,
+    allocated_page_count: usize,
     advise_huge_pages: Option<MemoryAdvisor>,
     /// Fingerprints of loop ids: the current segment and the previous one.
     loop_ids: [FxHashSet<u32>; 2],
@@ -60,18 +63,18 @@ impl StaleFilter {
         Self::with_huge_pages(entry_count, start, None)
     }
 
-    /// With `advise_huge_pages`, the first few changes allocate the whole table.
+    /// With `advise_huge_pages`, about the first thousand changes allocate the whole table.
     pub fn with_huge_pages(
         entry_count: usize,
         start: Revision,
         advise_huge_pages: Option<MemoryAdvisor>,
     ) -> Self {
         let advise_huge_pages = advise_huge_pages.filter(|_| entry_count >= 1 << LARGE_PAGE_ENTRY_BITS);
-        let page_entry_bits = advise_huge_pages.map_or(PAGE_ENTRY_BITS, |_| LARGE_PAGE_ENTRY_BITS);
         Self {
             entry_count,
-            pages: vec![None; entry_count.div_ceil(1 << page_entry_bits)],
-            page_entry_bits,
+            pages: vec![None; entry_count.div_ceil(1 << PAGE_ENTRY_BITS)],
+            page_entry_bits: PAGE_ENTRY_BITS,
+            allocated_page_count: 0,
             advise_huge_pages,
             loop_ids: Default::default(),
             segment_starts: [start; 2],
@@ -135,6 +138,13 @@ impl StaleFilter {
     }
 
     fn record_pending_changes(&mut self) {
+        if self.allocated_page_count >= MAX_SMALL_PAGE_COUNT
+            && self.page_entry_bits == PAGE_ENTRY_BITS
+            && self.advise_huge_pages.is_some()
+        {
+            self.page_entry_bits = LARGE_PAGE_ENTRY_BITS;
+            self.pages = vec![None; self.entry_count.div_ceil(1 << LARGE_PAGE_ENTRY_BITS)];
+        }
         let mut changes = std::mem::take(&mut self.pending_changes);
         changes.iter().for_each(|(_, change, _)| self.prefetch_entry(change.offer_id));
         changes.drain(..).for_each(|change| self.record_change(change));
@@ -144,7 +154,10 @@ impl StaleFilter {
     fn record_change(&mut self, (revision, change, is_edit): (Revision, Change, bool)) {
         let (page_index, index) = self.locate_entry(change.offer_id);
         let page = self.pages[page_index].get_or_insert_with(|| {
-            let mut page = reserve_vector(1 << self.page_entry_bits, self.advise_huge_pages);
+            self.allocated_page_count += 1;
+            let advise_huge_pages =
+                self.advise_huge_pages.filter(|_| self.page_entry_bits == LARGE_PAGE_ENTRY_BITS);
+            let mut page = reserve_vector(1 << self.page_entry_bits, advise_huge_pages);
             page.resize(1 << self.page_entry_bits, Entry::default());
             page.into_boxed_slice()
         });

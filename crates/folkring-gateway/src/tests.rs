@@ -1,9 +1,11 @@
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use folkring_book::*;
 use folkring_role::Action;
 use folkring_test_support::log::encode_batch;
 use folkring_test_support::{build_context, prepare_proposal, prepare_write};
 use folkring_wire::batch::{Change, CommittedBatch, Detail, Transaction};
-use folkring_wire::codec::encode_value;
+use folkring_wire::codec::{decode_values, encode_value};
 use folkring_wire::task::Submission;
 use folkring_wire::{Instant, Role, Settings};
 
@@ -15,8 +17,16 @@ fn apply_loop(filter: &mut StaleFilter, write: &PreparedWrite, previous_version:
 
 /// The entry that commits `write` as a partial fill of offer 1.
 pub(crate) fn encode_loop(write: &PreparedWrite, previous_version: u64, revision: u64) -> CommittedBatch {
+    encode_fill(OfferId::new(Revision(1), Slot(0)), write, previous_version, revision)
+}
+
+fn encode_fill(
+    offer_id: OfferId,
+    write: &PreparedWrite,
+    previous_version: u64,
+    revision: u64,
+) -> CommittedBatch {
     let (previous_version, revision) = (Revision(previous_version), Revision(revision));
-    let offer_id = OfferId::new(Revision(1), Slot(0));
     let change = Change {
         offer_id,
         previous_version,
@@ -37,7 +47,21 @@ pub(crate) fn encode_loop(write: &PreparedWrite, previous_version: u64, revision
 #[test]
 fn filter_rejects_a_loser_but_not_the_retry_of_the_winner_or_a_same_terms_leg() {
     verify_filter_rejections(StaleFilter::new(1024, Revision(10)));
-    verify_filter_rejections(StaleFilter::with_huge_pages(3 << 18, Revision(10), Some(|_| {})));
+}
+
+#[test]
+fn filter_moves_to_huge_pages_only_under_load_and_then_rejects_as_before() {
+    static ADVICE_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let mut filter =
+        StaleFilter::with_huge_pages(3 << 18, Revision(10), Some(|_| _ = ADVICE_COUNT.fetch_add(1, Relaxed)));
+    let write = prepare_proposal("fleet", "other", 5, VersionCheck::Exact);
+    for (revisions, expected_count) in [(2..1_000, 0), (1_000..3_000, 3)] {
+        for revision in revisions {
+            filter.apply_batch(&encode_fill(OfferId::new(Revision(revision), Slot(0)), &write, 5, 11));
+        }
+        assert_eq!(ADVICE_COUNT.load(Relaxed), expected_count);
+    }
+    verify_filter_rejections(filter);
 }
 
 fn verify_filter_rejections(mut filter: StaleFilter) {

@@ -9,6 +9,7 @@ use folkring_book::{
 use serde::{Deserialize, Serialize};
 
 pub use self::checks::build_completion_key;
+pub use self::encoding::gateway::{append_submission, take_response};
 pub use self::encoding::{append_request_id, append_response, append_text, append_wants, take_submission};
 use crate::StageTimes;
 use crate::batch::RequestDigest;

@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::Instant;
 
 use folkring_api::classify_result;
-use folkring_book::WriteResult;
+use folkring_book::{Leg, WriteResult};
 use folkring_gateway::intake::MAX_SUBMISSIONS_PER_POLL;
 use folkring_gateway::{Gateway, GatewayOutput, STREAMED_TICKET_FLAG};
 use folkring_role::{Context, RoleMachine};
@@ -14,14 +14,15 @@ use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::log_clock::{LogClock, LogTimeSample};
+use super::outboxes::Outboxes;
 use super::withdrawal::Withdrawal;
-use super::{BatchOrigin, CoreHandle, CoreView, PendingWrite, ReadSender, Reply, Submission};
+use super::{Batch, CoreHandle, CoreView, PendingWrite, ReadSender, Reply, Submission};
 use crate::feed::LogEvent;
 use crate::metrics::{Metrics, WriteRecorder};
-use crate::result_queue::TaggedResult;
+use crate::result_queue::ResultSender;
 use crate::statistics::StatisticsLink;
 use crate::tick_feedback::{IntakeDelay, TickSchedule};
-use crate::timing::TimingSampler;
+use crate::timing::{TimingSampler, encode_stage_times};
 
 /// The event loop's end of the link.
 pub struct FrontEnd {
@@ -32,9 +33,8 @@ pub struct FrontEnd {
     /// Keyed by ticket, without a write's flag. The core answers each ticket exactly once, so keys can be reused.
     writes: Slab<PendingWrite>,
     reads: Slab<ReadSender>,
-    /// Consecutive results of one batch, which cross to its stream as one message.
-    unsent_results: Vec<TaggedResult>,
-    unsent_origin: Option<Arc<BatchOrigin>>,
+    outboxes: Outboxes,
+    spare_legs: Vec<Leg>,
     log_events: mpsc::UnboundedSender<LogEvent>,
     view: watch::Sender<CoreView>,
     log_time: watch::Sender<Option<LogTimeSample>>,
@@ -66,8 +66,8 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
         channels,
         writes: Slab::new(),
         reads: Slab::new(),
-        unsent_results: Vec::new(),
-        unsent_origin: None,
+        outboxes: Outboxes::default(),
+        spare_legs: Vec::new(),
         log_events,
         view,
         log_time,
@@ -98,10 +98,12 @@ impl FrontEnd {
         self.ticks.set_tick(core.find_next_tick(context).map(|tick| self.intake_delay.shift_tick(tick)));
         let mut is_turn_full = false;
         for channel_index in 0..self.channels.len() {
-            let max_pending_count = self.writes.len() + self.reads.len() + MAX_SUBMISSIONS_PER_POLL;
+            let mut request_count = 0;
             while let Poll::Ready(Some(submission)) = self.channels[channel_index].poll_recv(task) {
+                request_count +=
+                    if let Submission::Batch(writes, ..) = &submission { writes.len() } else { 1 };
                 self.submit_to_core(submission, core, context);
-                if self.writes.len() + self.reads.len() >= max_pending_count {
+                if request_count >= MAX_SUBMISSIONS_PER_POLL {
                     task.waker().wake_by_ref();
                     is_turn_full = true;
                     break;
@@ -116,16 +118,8 @@ impl FrontEnd {
             Submission::Write(write, pending) => {
                 core.submit_write(context, (self.writes.insert(pending) as u64) << 1, write)
             }
-            Submission::Batch(writes, permit) => {
-                self.intake_delay.record_delay(permit.group.message.arrival_time.elapsed());
-                core.prefetch_batch(&writes);
-                for (write, pending) in writes.into_writes() {
-                    core.submit_write(
-                        context,
-                        (self.writes.insert(pending) as u64) << 1 | STREAMED_TICKET_FLAG,
-                        write,
-                    );
-                }
+            Submission::Batch(writes, results, permit) => {
+                self.submit_batch(writes, results, permit.group.message.arrival_time, core, context)
             }
             Submission::Read(request, sender) => {
                 core.submit_read(context, self.reads.insert(sender) as u64, request)
@@ -139,6 +133,31 @@ impl FrontEnd {
                 let _ = sender.send(context.counters().clone().into_iter().collect());
             }
         }
+    }
+
+    fn submit_batch(
+        &mut self,
+        writes: Batch,
+        results: ResultSender,
+        arrival_time: Instant,
+        core: &mut Gateway,
+        context: &mut Context,
+    ) {
+        core.prefetch_batch(&writes);
+        let (outbox_key, now) = (self.outboxes.expect_results(results, writes.len()), Instant::now());
+        self.intake_delay.record_delay(now - arrival_time);
+        let mut spare_legs = std::mem::take(&mut self.spare_legs);
+        writes.visit_writes(&mut spare_legs, |write, &(tag, kind)| {
+            let pending = PendingWrite { reply: Reply::Stream { outbox_key, tag }, kind, arrival_time };
+            match core.screen_write(context, write) {
+                Some(result) => self.complete_write(pending, result, StageTimes::default(), now),
+                None => {
+                    let ticket = (self.writes.insert(pending) as u64) << 1 | STREAMED_TICKET_FLAG;
+                    core.admit_write(context, ticket, write);
+                }
+            }
+        });
+        self.spare_legs = spare_legs;
     }
 
     /// Call it after each poll of the core. A failed send means that the client has disconnected.
@@ -163,7 +182,8 @@ impl FrontEnd {
         for output in core.drain_outputs() {
             match output {
                 GatewayOutput::Write { ticket, result, stage_times } => {
-                    self.complete_write(ticket, result, stage_times, now)
+                    let pending = self.writes.remove(ticket as usize >> 1);
+                    self.complete_write(pending, result, stage_times, now)
                 }
 
                 GatewayOutput::Read { ticket, result } => {
@@ -182,27 +202,18 @@ impl FrontEnd {
                 }
             }
         }
-        self.send_results();
-    }
-
-    fn send_results(&mut self) {
-        if let Some(origin) = self.unsent_origin.take() {
-            // Another core has last read the new list's memory. One copy overlaps those cache misses, whereas each atomic
-            // counter in `complete_write` would wait for the stores before it.
-            let mut results = Vec::with_capacity(self.unsent_results.len());
-            results.append(&mut self.unsent_results);
-            origin.results.send_results(results);
+        if !core.is_holding_results() {
+            self.outboxes.send_results();
         }
     }
 
     fn complete_write(
         &mut self,
-        ticket: u64,
+        PendingWrite { reply, kind, arrival_time }: PendingWrite,
         result: WriteResult,
         mut stage_times: StageTimes,
         now: Instant,
     ) {
-        let PendingWrite { reply, kind, arrival_time } = self.writes.remove(ticket as usize >> 1);
         let (outcome, reason) = classify_result(&result);
         let latency = now - arrival_time;
         self.recorder.record_result(kind, outcome, reason, latency);
@@ -213,14 +224,11 @@ impl FrontEnd {
                 fleet.record_result(kind, reason, &result, latency);
                 let _ = sender.send((result, stage_times));
             }
-            Reply::Stream { origin, tag } => {
-                origin.fleet.record_result(kind, reason, &result, latency);
-                let stage_times = self.timing_sampler.select_result(&result).then(|| Box::new(stage_times));
-                if self.unsent_origin.as_ref().is_none_or(|other| !Arc::ptr_eq(other, &origin)) {
-                    self.send_results();
-                    self.unsent_origin = Some(origin);
-                }
-                self.unsent_results.push((tag, result, stage_times));
+            Reply::Stream { outbox_key, tag } => {
+                self.outboxes.get_fleet(outbox_key).record_result(kind, reason, &result, latency);
+                let stage_times =
+                    self.timing_sampler.select_result(&result).then(|| encode_stage_times(&stage_times));
+                self.outboxes.add_result(outbox_key, tag, &result, &stage_times.unwrap_or_default());
             }
         }
     }

@@ -6,6 +6,7 @@
 
 mod front_end;
 mod log_clock;
+mod outboxes;
 pub mod withdrawal;
 
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use self::log_clock::{LogTimeSample, extrapolate_time};
 use self::withdrawal::Withdrawal;
 use crate::error::{ApiError, ApiResult};
 use crate::fleets::Fleet;
-use crate::intake::{SubmissionPermit, WriteGroup};
+use crate::intake::SubmissionPermit;
 use crate::metrics::OperationKind;
 use crate::result_queue::ResultSender;
 use crate::tick_feedback::TickSchedule;
@@ -43,14 +44,12 @@ pub struct Write {
 
 type ReadSender = oneshot::Sender<Result<ReadResponse, ReadError>>;
 
-struct BatchOrigin {
-    fleet: Arc<Fleet>,
-    results: ResultSender,
-}
+/// Each write with its tag.
+pub type Batch = PreparedBatch<(u64, OperationKind)>;
 
 enum Reply {
     Unary { fleet: Arc<Fleet>, result: oneshot::Sender<(WriteResult, StageTimes)> },
-    Stream { origin: Arc<BatchOrigin>, tag: u64 },
+    Stream { outbox_key: usize, tag: u64 },
 }
 
 struct PendingWrite {
@@ -62,7 +61,7 @@ struct PendingWrite {
 #[expect(clippy::large_enum_variant, reason = "boxing would add an allocation to every unary write")]
 enum Submission {
     Write(PreparedWrite, PendingWrite),
-    Batch(PreparedBatch<PendingWrite>, SubmissionPermit),
+    Batch(Batch, ResultSender, SubmissionPermit),
     Read(ReadRequest, ReadSender),
     PageRead { key: PageKey, is_shared: bool, sender: ReadSender },
     Readiness(oneshot::Sender<bool>),
@@ -78,29 +77,6 @@ pub struct CoreHandle {
     log_time: watch::Receiver<Option<LogTimeSample>>,
     pub ticks: Arc<TickSchedule>,
     pub withdrawal: Arc<Withdrawal>,
-}
-
-/// The valid writes of one [`WriteGroup`].
-pub struct Batch {
-    writes: PreparedBatch<PendingWrite>,
-    origin: Arc<BatchOrigin>,
-    arrival_time: Instant,
-}
-
-impl Batch {
-    pub fn new(fleet: Arc<Fleet>, results: ResultSender, group: &WriteGroup) -> Self {
-        let origin = Arc::new(BatchOrigin { fleet, results });
-        Self {
-            writes: PreparedBatch::with_capacity(group.writes.len()),
-            origin,
-            arrival_time: group.message.arrival_time,
-        }
-    }
-
-    pub fn push_write(&mut self, tag: u64, Write { prepared, kind }: Write) {
-        let reply = Reply::Stream { origin: self.origin.clone(), tag };
-        self.writes.push_write(prepared, PendingWrite { reply, kind, arrival_time: self.arrival_time });
-    }
 }
 
 impl CoreHandle {
@@ -124,9 +100,18 @@ impl CoreHandle {
             .unwrap_or((WriteResult::Unknown(UnknownCause::Timeout), StageTimes::default()))
     }
 
-    pub fn submit_batch(&self, batch: Batch, permit: SubmissionPermit) -> ApiResult<()> {
+    /// `batch` has the valid writes of the group of `permit`.
+    pub fn submit_batch(
+        &self,
+        batch: Batch,
+        results: ResultSender,
+        permit: SubmissionPermit,
+    ) -> ApiResult<()> {
+        if batch.is_empty() {
+            return Ok(());
+        }
         let channel = self.select_channel(permit.group.class);
-        channel.send(Submission::Batch(batch.writes, permit)).map_err(|_| ReadError::Unavailable.into())
+        channel.send(Submission::Batch(batch, results, permit)).map_err(|_| ReadError::Unavailable.into())
     }
 
     pub async fn submit_read(&self, request: ReadRequest) -> ApiResult<ReadResponse> {

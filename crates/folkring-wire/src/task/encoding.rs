@@ -2,6 +2,7 @@
 //!
 //! Any other value takes the derived code. See `journal/proxy-cpu.md`.
 
+pub mod gateway;
 #[cfg(test)]
 mod tests;
 
@@ -56,6 +57,17 @@ fn take_text(bytes: &mut &[u8]) -> CompactString {
     match take_varint(bytes) {
         0 => CompactString::default(),
         length => CompactString::from_utf8(take_slice(bytes, length)).expect("a text is UTF-8"),
+    }
+}
+
+#[inline(always)]
+fn take_request_id(bytes: &mut &[u8]) -> RequestId {
+    match *bytes {
+        [ID_UUID, ..] => {
+            let [_, uuid @ ..] = take_array::<17>(bytes);
+            RequestId::from_uuid_bytes(uuid)
+        }
+        _ => take_value(bytes),
     }
 }
 
@@ -156,13 +168,7 @@ pub fn take_submission(input: &mut &[u8], task: &mut Task, spare_legs: &mut Vec<
     };
     let digest = RequestDigest { key, body_hash: u64::from_le_bytes(take_array(bytes)) };
     let subject = take_text(bytes);
-    let request_id = match *bytes {
-        [ID_UUID, ..] => {
-            let [_, uuid @ ..] = take_array::<17>(bytes);
-            RequestId::from_uuid_bytes(uuid)
-        }
-        _ => take_value(bytes),
-    };
+    let request_id = take_request_id(bytes);
     let request = WriteRequest { subject, request_id, operation: take_operation(bytes, spare_legs) };
     let authorization = Authorization {
         revocation_version: take_varint(bytes),

@@ -178,6 +178,11 @@ fn submissions_decode_from_their_derived_encoding() {
     for (expected_ticket, expected_task) in &expected {
         let ticket = take_submission(bytes, &mut task, &mut vec![Leg::default(); 2]);
         assert_eq!((ticket, &task), (*expected_ticket, expected_task));
+        if let Task::Write(write) = &task {
+            let mut encoded = Vec::new();
+            gateway::append_submission(&mut encoded, ticket, write);
+            assert_eq!(encoded, encode_value(&(ticket, &task)));
+        }
     }
     assert!(bytes.is_empty());
 }
@@ -189,5 +194,7 @@ fn responses_have_their_derived_encoding() {
         let (response, mut encoded) = (generator.draw_response(), Vec::new());
         append_response(&mut encoded, &response);
         assert_eq!(encoded, encode_value(&response), "{response:?}");
+        let bytes = &mut &encoded[..];
+        assert_eq!((gateway::take_response(bytes), bytes.len()), (response, 0));
     }
 }
