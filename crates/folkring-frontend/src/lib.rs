@@ -78,6 +78,7 @@ struct Service {
     metrics: Arc<metrics::Metrics>,
     /// The sum of every [`response_limit::ResponseReservation`].
     response_byte_count: Arc<AtomicUsize>,
+    snapshot_copies: snapshot::Copies,
     snapshots: snapshot::Snapshots,
     statistics: statistics::StatisticsHandle,
     status_probe: cluster_status::StatusProbe,
@@ -93,7 +94,7 @@ pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
     let (mut front_end, core, log_events) = core_link::create_link(metrics.clone());
     let node_directory = config.machine.node_directory(config.node_id);
     let (statistics_link, statistics, exchange_statistics) =
-        statistics::create_task(config.node_id, node_directory, fleets.clone(), core.view.clone());
+        statistics::create_task(config.node_id, node_directory.clone(), fleets.clone(), core.view.clone());
     front_end.statistics = Some(statistics_link);
     let (background, release_steps) = background::Background::new(config.worker_thread_count);
     let authenticator = auth::Authenticator::new(verifier, core.view.clone(), fleets.clone());
@@ -106,6 +107,7 @@ pub fn start_front_end(config: FrontEndConfig) -> anyhow::Result<FrontEnd> {
         fleets,
         metrics,
         response_byte_count: Arc::default(),
+        snapshot_copies: snapshot::Copies::new(node_directory),
         snapshots: snapshot::Snapshots::default(),
         statistics,
         status_probe: cluster_status::StatusProbe::new(config.machine),

@@ -29,6 +29,7 @@ pub struct Metrics {
     pub feed_change_count: Counter,
     pub feed_byte_count: Counter,
     pub feed_log_read_count: Counter,
+    pub snapshot_copy_count: Counter,
     pub snapshot_offer_count: Counter,
 }
 
@@ -74,6 +75,11 @@ impl Metrics {
                 "Bytes of the feed, per subscriber, while there is one",
             ),
             feed_log_read_count: add_metric(registry, "feed_log_reads", "Log reads for lagging subscribers"),
+            snapshot_copy_count: add_metric(
+                registry,
+                "snapshot_copies",
+                "Snapshots copied for downloads in pages",
+            ),
             snapshot_offer_count: add_metric(registry, "snapshot_offers", "Offers sent in snapshot streams"),
             registry: owned_registry,
         }

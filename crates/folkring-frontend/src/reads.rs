@@ -4,13 +4,15 @@ mod fills;
 mod neighbours;
 mod retained_fills;
 
+use std::sync::Arc;
+
 use folkring_api::MAX_PAGE_SIZE;
 use folkring_api::v1::{self, Reason};
 use folkring_book::limits::MAX_REQUEST_ID_BYTES;
 use folkring_book::{MemberFill, MemberId, Offer, OfferId, Receipt, Revision, Want, check_offer_key};
 use folkring_feed::goods_filter::GoodsFilter;
 use folkring_gateway::{ReadRequest, ReadResponse};
-use folkring_wire::query::{OfferSelection, Order, Scan, ScanItems, ScanTable};
+use folkring_wire::query::{OfferSelection, Order, Scan, ScanCursor, ScanItems, ScanTable};
 
 use crate::Service;
 use crate::auth::Caller;
@@ -42,6 +44,13 @@ struct Page {
     revision: Revision,
     items: ScanItems,
     next_page_token: String,
+}
+
+impl Page {
+    fn new(table: ScanTable, revision: Revision, items: ScanItems, next_cursor: Option<ScanCursor>) -> Self {
+        let next_page_token = next_cursor.map(|cursor| PageToken { table, revision, cursor }.encode());
+        Self { revision, items, next_page_token: next_page_token.unwrap_or_default() }
+    }
 }
 
 fn parse_order(text: &str) -> ApiResult<Order> {
@@ -149,19 +158,39 @@ impl Service {
     }
 
     pub async fn get_snapshot(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
         request: v1::GetSnapshotRequest,
     ) -> ApiResult<v1::OfferPage> {
         caller.check_book_access()?;
         let revision = request.revision.map(Revision);
         let filter = GoodsFilter::parse(&request.goods)?;
-        let mut page =
-            self.read_page(ScanTable::Offers, revision, request.page_size, &request.page_token).await?;
+        let (scan, revision) =
+            self.parse_page_request(ScanTable::Offers, revision, request.page_size, &request.page_token)?;
+        let mut page = match revision.filter(|_| !request.page_token.is_empty()) {
+            Some(revision) => self.read_further_snapshot_page(caller, scan, revision).await?,
+            None => self.scan_page(scan, revision).await?,
+        };
         if let (Some(filter), ScanItems::Offers(offers)) = (filter, &mut page.items) {
             offers.retain(|offer| filter.includes_offer(offer));
         }
         self.encode_offer_page(caller, page).await
+    }
+
+    async fn read_further_snapshot_page(
+        self: &Arc<Self>,
+        caller: &Caller,
+        scan: Scan,
+        revision: Revision,
+    ) -> ApiResult<Page> {
+        if let Some(read) = self.read_copied_page(revision, scan.cursor, scan.limit) {
+            let ((offers, next_cursor), ()) = futures::try_join!(read, self.confirm_caller(caller))?;
+            return Ok(Page::new(scan.table, revision, ScanItems::Offers(offers), next_cursor));
+        }
+        let request = ReadRequest::Scan { scan, revision: Some(revision) };
+        read_core!(let ReadResponse::Scan { items, next_cursor, .. } = self, request);
+        self.continue_download(caller, revision, next_cursor);
+        Ok(Page::new(scan.table, revision, items, next_cursor))
     }
 
     pub async fn list_member_offers(
@@ -314,10 +343,21 @@ impl Service {
     async fn read_page(
         &self,
         table: ScanTable,
-        mut revision: Option<Revision>,
+        revision: Option<Revision>,
         page_size: u32,
         page_token: &str,
     ) -> ApiResult<Page> {
+        let (scan, revision) = self.parse_page_request(table, revision, page_size, page_token)?;
+        self.scan_page(scan, revision).await
+    }
+
+    fn parse_page_request(
+        &self,
+        table: ScanTable,
+        mut revision: Option<Revision>,
+        page_size: u32,
+        page_token: &str,
+    ) -> ApiResult<(Scan, Option<Revision>)> {
         let mut scan = Scan::new(table, resolve_page_size(page_size));
         if !page_token.is_empty() {
             let token = PageToken::decode(page_token, &scan)?;
@@ -332,9 +372,11 @@ impl Service {
             revision =
                 (!is_current_epoch || !matches!(table, ScanTable::MemberFills(_))).then_some(token.revision);
         }
+        Ok((scan, revision))
+    }
+
+    async fn scan_page(&self, scan: Scan, revision: Option<Revision>) -> ApiResult<Page> {
         read_core!(let ReadResponse::Scan { revision, items, next_cursor } = self, ReadRequest::Scan { scan, revision });
-        let next_page_token =
-            next_cursor.map(|cursor| PageToken { table: scan.table, revision, cursor }.encode());
-        Ok(Page { revision, items, next_page_token: next_page_token.unwrap_or_default() })
+        Ok(Page::new(scan.table, revision, items, next_cursor))
     }
 }

@@ -6,6 +6,7 @@
 //! - Sending is [background work](crate::background), with a deadline.
 
 mod chunk_writer;
+mod copies;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use self::chunk_writer::ChunkWriter;
+pub use self::copies::Copies;
 use crate::Service;
 use crate::auth::Caller;
 use crate::background::measure_step;

@@ -15,6 +15,13 @@ pub struct ScanCursor {
     pub key: (u64, u64),
 }
 
+impl ScanCursor {
+    /// The cursor at which a scan of [`ScanTable::Offers`] or [`ScanTable::OfferColumns`] continues with this offer.
+    pub fn from_offer_id(offer_id: OfferId) -> Self {
+        Self { slot: offer_id.slot(), key: (0, offer_id.post_revision().0) }
+    }
+}
+
 /// The reply holds at most `limit` items of bounded total size, possibly none, and the cursor at which to
 /// continue. The replica stops at `end_slot` (exclusive) or at the first slot that it does not own. The scan
 /// is complete when the cursor's slot equals `end_slot`.

@@ -3,6 +3,8 @@
 use std::io::Write;
 use std::net::TcpStream;
 
+use folkring_deployment::local::LocalCluster;
+use folkring_host::token::Role;
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -117,6 +119,46 @@ fn answers_410_after_revision_retention() {
         let reply = api.get(&path);
         reply.status != 200 && reply.expect_error(410, "REVISION_EXPIRED", "revision").is_object()
     });
+}
+
+/// Reads two pages of `page_size` offers from gateway 0, and waits until that has copied the rest of the snapshot.
+pub fn start_download(cluster: &LocalCluster, api: &Api, page_size: usize) -> Vec<Value> {
+    let first_page = api.get(&format!("/v1/snapshot?page_size={page_size}")).expect_success();
+    let second_page = api.get(&build_next_page_path(&first_page, page_size)).expect_success();
+    wait_until(|| {
+        let mut response = Api::for_gateway(cluster, 0).build_get("/metrics").call().unwrap();
+        response.body_mut().read_to_string().unwrap().contains("folkring_snapshot_copies_total 1")
+    });
+    vec![first_page, second_page]
+}
+
+pub fn build_next_page_path(page: &Value, page_size: usize) -> String {
+    format!("/v1/snapshot?page_size={page_size}&page_token={}", page["next_page_token"].as_str().unwrap())
+}
+
+#[test]
+fn download_in_pages_outlasts_its_revision() {
+    let cluster = start_cluster(&["revision_retention_ms=200"]);
+    let api = Api::for_gateway(&cluster, 0);
+    let post_offer =
+        |index| api.post_offer(json!({ "member_id": 1 + index % 7, "client_reference": "private" }));
+    let offers = Vec::from_iter((0..30).map(post_offer));
+    let filled_offer = api.post_offer(json!({ "quantity": 1_000_000 }));
+    let solver = api.with_token(&cluster.create_token(Role::Solver, "solver", None).unwrap());
+    let mut pages = start_download(&cluster, &solver, 3);
+    let path = format!("/v1/snapshot?revision={}", parse_u64(&pages[0]["revision"]));
+    let expected = solver.get(&path).expect_success()["offers"].clone();
+
+    offers.iter().for_each(|offer| _ = api.change_offer(offer, "cancel", json!({})).expect_success());
+    let other_path = build_next_page_path(&pages[1], 1_000);
+    wait_until(|| {
+        api.change_offer(&filled_offer, "fill", json!({ "quantity": 1 })).expect_success();
+        Api::for_gateway(&cluster, 1).get(&other_path).status == 410
+    });
+    while let Some(page) = pages.last().filter(|page| page["next_page_token"] != "") {
+        pages.push(solver.get(&build_next_page_path(page, 3)).expect_success());
+    }
+    assert_eq!((pages.len(), json!(collect_items(&pages, "offers"))), (11, expected));
 }
 
 #[test]

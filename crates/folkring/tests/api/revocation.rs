@@ -7,6 +7,7 @@ use serde_json::json;
 use tonic::Code;
 
 use crate::listings::create_large_terms;
+use crate::reads::{build_next_page_path, start_download};
 use crate::support::*;
 
 fn start_partitionable_cluster() -> LocalCluster {
@@ -33,7 +34,7 @@ async fn gateway_that_missed_a_revocation_serves_nothing_of_the_book() {
     let cluster = start_partitionable_cluster();
     let api = Api::for_gateway(&cluster, 0)
         .with_token(&cluster.create_token(Role::Trader, "leaked", None).unwrap());
-    for post in [(); 2].map(|()| create_post(json!({ "member_id": 1 }))) {
+    for post in [(); 3].map(|()| create_post(json!({ "member_id": 1 }))) {
         wait_until(|| api.post("/v1/offers", &post).status == 200);
     }
     let mut page = json!({});
@@ -45,6 +46,7 @@ async fn gateway_that_missed_a_revocation_serves_nothing_of_the_book() {
     let paths = [
         format!("/v1/offers?offer_ids={offer_id}&revision={revision}"),
         format!("/v1/snapshot?revision={revision}"),
+        build_next_page_path(&start_download(&cluster, &api, 1)[1], 1),
         format!("/v1/members/1/offers?page_size=1&page_token={}", page["next_page_token"].as_str().unwrap()),
         format!("/v1/changes?after_revision={}", revision - 1),
         "/v1/activity".to_owned(),
@@ -58,7 +60,7 @@ async fn gateway_that_missed_a_revocation_serves_nothing_of_the_book() {
     });
     let request = v1::StreamSnapshotRequest { revision: Some(revision), ..Default::default() };
     let code = api.create_stub().stream_snapshot(request).await.err().map(|status| status.code());
-    assert_eq!((statuses, code), ([503; 5], Some(Code::Unavailable)), "{paths:?}");
+    assert_eq!((statuses, code), ([503; 6], Some(Code::Unavailable)), "{paths:?}");
 }
 
 #[test]
