@@ -118,6 +118,8 @@ The rounds cost 3 ms of feed lag and a tenth more CPU time. We did not reproduce
 
 ## Where to encode
 
+This section is the state before [frame relays](frame-relays.md), which built it for clusters with stripes.
+
 A frame could be encoded once, at a feed relay, and gateways could forward it. We measured what that would save, and left it for the change that lets gateways stop following the log.
 At scale 10, `log_benchmark` and the [cost model](capacity-model.md) give these shares of a feed gateway's core:
 
@@ -158,7 +160,7 @@ connection threads, as that of streams did. The two were not timed apart. These 
 
 The first extrapolation was wrong: the old download did finish, because a revision that is getting old gets four times the budget. But the problem remains for the default page size, and for
 a client that parses slowly. A page waits in turn for the leader, for each step of one shard, and for the encoding. Reading the next page ahead would hide the shards' part, about 4 us per offer. Only
-a lease on the revision would make a download independent of its speed, and that costs every replica the old versions.
+a lease on the revision would make a download independent of its speed, and that costs every replica the old versions. That last claim was wrong: see [paged downloads](paged-downloads.md).
 
 ## Not done: fixed-size rows in the proxy's cache
 
