@@ -1,7 +1,10 @@
-//! Measures one shard replica that owns every slot: memory per offer, and CPU time per transaction, check
-//! and scanned offer. Disk jobs run on the calling thread, against real files. Linux only.
+//! Measures one replica of each shard: memory per offer, and CPU time per transaction, check and scanned offer. The
+//! replicas and their disk jobs take turns on the calling thread, against real files. Linux only.
 //!
-//! `cargo run --release -p folkring-protocol --example shard_benchmark -- [OFFER_COUNT] [REFERENCE_BYTES] [WANT_COUNT]`
+//! `cargo run --release -p folkring-protocol --example shard_benchmark -- [OFFER_COUNT [REFERENCE_BYTES [WANT_COUNT [SHARD_COUNT]]]]`
+
+#[path = "../../folkring-node/src/huge_pages.rs"]
+mod huge_pages;
 
 #[path = "../tests/shard/generator.rs"]
 mod generator;
@@ -14,7 +17,7 @@ use folkring_protocol::Node;
 use folkring_role::*;
 use folkring_storage::RealFileSystem;
 use folkring_topology::{TopologyOptions, plan_cluster};
-use folkring_wire::batch::{CommittedBatch, Control};
+use folkring_wire::batch::{CommittedBatch, Control, slice_batch};
 use folkring_wire::codec::append_value;
 use folkring_wire::query::{Scan, ScanTable, ShardQuery, ShardReply};
 use folkring_wire::stream::{PublisherMessage, SubscriberMessage};
@@ -31,7 +34,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// One batch per simulated 2 ms is 100,000 transactions/s.
 const BATCH_SIZE: usize = 200;
 const BATCH_INTERVAL_MS: u64 = 2;
-const MIXED_COUNT: usize = 2_000_000;
+/// For each offer. A replica must apply about a million to include a spill.
+const MIXED_COUNT_PER_OFFER: usize = 2;
 const CHECKED_LOOP_COUNT: usize = 400_000;
 
 fn read_cpu_ns() -> u64 {
@@ -48,6 +52,11 @@ struct Driver {
     node: Node,
     subscription: (NodeId, u64),
     last_reply: Option<ShardReply>,
+    times: Times,
+}
+
+#[derive(Default)]
+struct Times {
     /// By disk lane, and `None` for the role's own thread.
     cpu_ns: BTreeMap<Option<DiskLane>, u64>,
     poll_ns: Vec<u64>,
@@ -60,14 +69,14 @@ impl Driver {
             let start_ns = read_cpu_ns();
             completions.drain(..).for_each(|completion| self.node.handle_disk_completion(completion));
             let deadline = self.node.poll();
-            self.poll_ns.push(read_cpu_ns() - start_ns);
-            *self.cpu_ns.entry(None).or_default() += self.poll_ns.last().unwrap();
+            self.times.poll_ns.push(read_cpu_ns() - start_ns);
+            *self.times.cpu_ns.entry(None).or_default() += self.times.poll_ns.last().unwrap();
             for action in self.node.context.drain_actions() {
                 match action {
                     Action::RunDiskJob { lane, job } => {
                         let start_ns = read_cpu_ns();
                         completions.push(job());
-                        *self.cpu_ns.entry(Some(lane)).or_default() += read_cpu_ns() - start_ns;
+                        *self.times.cpu_ns.entry(Some(lane)).or_default() += read_cpu_ns() - start_ns;
                     }
                     Action::Send {
                         to,
@@ -96,23 +105,26 @@ impl Driver {
         self.run_until_idle();
     }
 
-    fn send_batches(&mut self, batches: &[CommittedBatch]) {
-        for batch in batches {
-            self.node.set_time(Instant(self.node.context.now.0 + BATCH_INTERVAL_MS * 1000), batch.log_time);
-            let (subscription_id, end, batches) = (self.subscription.1, batch.position, vec![batch.clone()]);
-            let message = PublisherMessage::Batches {
-                subscription_id,
-                batches,
-                sent_index: end.index,
-                end,
-                map_version: 1,
-                stable_revision: end.revision,
-                depth: 1,
-                clock: Default::default(),
-            };
-            self.send_message(Message::FromPublisher(message));
-        }
-        assert_eq!(self.node.get_status().role.revision, batches.last().unwrap().position.revision);
+    fn send_slice(&mut self, slice: &CommittedBatch) {
+        self.node.set_time(Instant(self.node.context.now.0 + BATCH_INTERVAL_MS * 1000), slice.log_time);
+        let (subscription_id, end, batches) = (self.subscription.1, slice.position, vec![slice.clone()]);
+        self.send_message(Message::FromPublisher(PublisherMessage::Batches {
+            subscription_id,
+            batches,
+            sent_index: end.index,
+            end,
+            map_version: 1,
+            stable_revision: end.revision,
+            depth: 1,
+            clock: Default::default(),
+        }));
+    }
+}
+
+impl Times {
+    fn merge(&mut self, other: Self) {
+        other.cpu_ns.into_iter().for_each(|(lane, cpu_ns)| *self.cpu_ns.entry(lane).or_default() += cpu_ns);
+        self.poll_ns.extend(other.poll_ns);
     }
 
     fn print_phase(&mut self, name: &str, item_count: usize) {
@@ -169,7 +181,7 @@ fn measure_reads(driver: &mut Driver, generator: &mut Generator) {
             parts,
         });
     }
-    driver.print_phase("check", 6 * CHECKED_LOOP_COUNT);
+    driver.times.print_phase("check", 6 * CHECKED_LOOP_COUNT);
     let mut scan = Scan::new(ScanTable::Offers, u32::MAX);
     while scan.cursor.slot < scan.end_slot {
         driver.send_message(Message::Query {
@@ -184,14 +196,14 @@ fn measure_reads(driver: &mut Driver, generator: &mut Generator) {
         };
         scan.cursor = next_cursor;
     }
-    driver.print_phase("scanned offer", generator.open_offers.len());
+    driver.times.print_phase("scanned offer", generator.open_offers.len());
 }
 
 fn main() {
     let parse_argument =
         |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().unwrap());
-    let offer_count = parse_argument(1, 3_000_000);
-    let options = TopologyOptions { shard_count: Some(1), ..TopologyOptions::default() };
+    let (offer_count, shard_count) = (parse_argument(1, 3_000_000), parse_argument(4, 1));
+    let options = TopologyOptions { shard_count: Some(shard_count), ..TopologyOptions::default() };
     let map = Arc::new(plan_cluster(vec![Default::default(); 3], &options).unwrap());
     let mut generator = Generator::new(1);
     (generator.model, generator.member_count, generator.permanent_id_share) = (None, 3_000_000, 0.0);
@@ -199,43 +211,54 @@ fn main() {
     generator.want_counts = vec![parse_argument(3, 1) as u32];
     let first_batch = generator.generate_batch(0, Some(Control::Map(map.clone())));
     let posts = generate_batches(&mut generator, offer_count, 1.0);
-    let mixed = generate_batches(&mut generator, MIXED_COUNT, 0.4);
+    let mixed = generate_batches(&mut generator, MIXED_COUNT_PER_OFFER * offer_count, 0.37);
 
     let directory = tempfile::tempdir().unwrap();
-    let open_node = || {
+    let open_driver = |shard_index: usize| {
         // The short retention makes the run include version collection and checkpoints.
         let settings = Arc::new(Settings { revision_retention_ms: 5_000, ..Settings::default() });
-        let file_system = Arc::new(RealFileSystem::open(directory.path()).unwrap());
-        let node_id = map.shards[0].replicas[0];
-        Node::open(NodeConfig {
-            node_id,
-            map: map.clone(),
-            settings,
-            file_system,
-            seed: 1,
-            is_first_start: false,
-        })
-        .unwrap()
+        let file_system =
+            Arc::new(RealFileSystem::open(directory.path().join(shard_index.to_string())).unwrap());
+        let (node_id, map) = (map.shards[shard_index].replicas[0], map.clone());
+        let config = NodeConfig { node_id, map, settings, file_system, seed: 1, is_first_start: false };
+        let mut node = Node::open(config).unwrap();
+        node.context.advise_huge_pages = Some(huge_pages::advise_huge_pages);
+        let (subscription, last_reply, times) = Default::default();
+        let mut driver = Driver { node, subscription, last_reply, times };
+        driver.run_until_idle();
+        driver
     };
+    let slot_sets =
+        Vec::from_iter((0..).map(ShardId).take(shard_count).map(|id| map.collect_stored_slots(id)));
     let initial_bytes = read_resident_bytes();
-    let (subscription, last_reply, cpu_ns, poll_ns) = Default::default();
-    let mut driver = Driver { node: open_node(), subscription, last_reply, cpu_ns, poll_ns };
-    driver.run_until_idle();
-    driver.send_batches(&[first_batch]);
+    let mut drivers = Vec::from_iter((0..shard_count).map(open_driver));
+    drivers.iter_mut().for_each(|driver| driver.send_slice(&first_batch));
     for (name, batches, open_count) in
         [("post", &posts, offer_count), ("mixed transaction", &mixed, generator.open_offers.len())]
     {
-        driver.send_batches(batches);
-        driver.print_phase(name, batches.len() * BATCH_SIZE);
+        for batch in batches {
+            for (driver, slots) in drivers.iter_mut().zip(&slot_sets) {
+                driver.send_slice(&slice_batch(batch, slots));
+            }
+        }
+        let mut times = Times::default();
+        for driver in &mut drivers {
+            assert_eq!(driver.node.get_status().role.revision, batches.last().unwrap().position.revision);
+            times.merge(std::mem::take(&mut driver.times));
+        }
+        times.print_phase(name, batches.len() * BATCH_SIZE);
         println!(
             "  {} resident bytes for each of {open_count} open offers",
             (read_resident_bytes() - initial_bytes) / open_count
         );
     }
-    measure_reads(&mut driver, &mut generator);
-    println!("{:?}", driver.node.context.counters());
-    drop(driver);
+    if let [driver] = &mut drivers[..] {
+        measure_reads(driver, &mut generator);
+    }
+    println!("{:?}", drivers[0].node.context.counters());
+    drop(drivers);
     let start_ns = read_cpu_ns();
-    assert_eq!(open_node().get_status().role.revision, generator.position.revision);
+    // The log is written behind, so it lacks the last slices.
+    assert!(open_driver(0).node.get_status().role.revision >= mixed[mixed.len() - 200].position.revision);
     println!("recovery: {} ms", (read_cpu_ns() - start_ns) / 1_000_000);
 }
