@@ -9,34 +9,45 @@ use std::io;
 use parking_lot::RwLock;
 
 use super::{
-    HistoryJob, HistoryManifest, HistoryStore, Run, RunFamily, compaction::MAXIMUM_RUN_MEMTABLE_COUNT,
+    HistoryJob, HistoryManifest, HistoryOptions, HistoryStore, Run, RunFamily, compaction::MAXIMUM_RUN_MEMTABLE_COUNT,
     log_runs::join_log_revisions,
 };
 use crate::File;
 
 /// A spill holds its input in memory, so it is faster than other merges.
 const SPILL_RATE_MULTIPLE: usize = 2;
+/// A flushed run usually has a fifth of its memtable's bytes. Fewer runs are spilled if they are larger, as with wide offers.
+const MEMTABLE_BYTES_PER_RUN_BYTE: usize = 5;
 
+/// Each write with its offset. One growing vector would copy the run twice, and the allocator would keep its unused capacity.
 #[derive(Debug, Default)]
-pub(super) struct BufferedFile(RwLock<Vec<u8>>);
+pub(super) struct BufferedFile(RwLock<Vec<(u64, Box<[u8]>)>>);
 
 impl File for BufferedFile {
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        io::Read::read_exact(&mut self.0.read().get(offset as usize..).unwrap_or_default(), buffer)
+    fn read_at(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        let parts = self.0.read();
+        let first_index = parts.partition_point(|(start, part)| start + part.len() as u64 <= offset);
+        for (start, part) in &parts[first_index..] {
+            let length = io::Read::read(&mut &part[(offset - start) as usize..], buffer)?;
+            (offset, buffer) = (offset + length as u64, &mut buffer[length..]);
+            if buffer.is_empty() {
+                break;
+            }
+        }
+        if buffer.is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         assert_eq!(offset, self.get_length()?, "writes to a buffered run must be sequential");
-        self.0.write().extend_from_slice(data);
+        self.0.write().push((offset, data.into()));
         Ok(())
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.0.read().len() as u64)
+        Ok(self.0.read().last().map_or(0, |(start, part)| start + part.len() as u64))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.write().shrink_to_fit();
         Ok(())
     }
 }
@@ -96,9 +107,11 @@ impl HistoryStore {
         let start = runs.iter().position(is_waiting)?;
         let inputs = runs[start..].chunk_by(|run, next| !run.is_sealed && is_waiting(next)).next()?;
         let range = start..start + inputs.len();
+        let HistoryOptions { memtable_bytes, merge_run_count, .. } = self.options;
+        let usual_bytes = (merge_run_count * memtable_bytes / MEMTABLE_BYTES_PER_RUN_BYTE) as u64;
         let is_due = range.end < runs.len()
-            || inputs.len() >= self.options.merge_run_count
-            || inputs.iter().map(Run::get_length).sum::<u64>() > maximum_bytes / 2
+            || inputs.len() >= merge_run_count
+            || inputs.iter().map(Run::get_length).sum::<u64>() > usual_bytes.min(maximum_bytes / 2)
             || inputs.iter().any(|run| run.is_sealed || run.needs_rewrite(retention_horizon_ms));
         let spilled_numbers = is_due.then(|| inputs.iter().map(|run| run.descriptor.number).collect())?;
         let log_revisions = join_log_revisions(inputs.iter().map(|run| run.descriptor.log_revisions.clone()));
