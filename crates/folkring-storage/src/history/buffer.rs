@@ -9,8 +9,8 @@ use std::io;
 use parking_lot::RwLock;
 
 use super::{
-    HistoryJob, HistoryManifest, HistoryOptions, HistoryStore, Run, RunFamily, compaction::MAXIMUM_RUN_MEMTABLE_COUNT,
-    log_runs::join_log_revisions,
+    HistoryJob, HistoryManifest, HistoryOptions, HistoryStore, Run, RunFamily,
+    compaction::MAXIMUM_RUN_MEMTABLE_COUNT, log_runs::join_log_revisions,
 };
 use crate::File;
 

@@ -127,7 +127,32 @@ pub(super) fn build_header(
     ]
 }
 
-/// A chunk of a memtable, or a decoded block.
+/// `row` starts with a header.
+#[inline(always)]
+pub(super) fn read_key(row: &[u64]) -> HistoryKey {
+    let &[first_word, high, low] = row.first_chunk().expect("a row has a header");
+    HistoryKey::new((first_word >> 48) as u8, (first_word >> 32) as u16, high, low)
+}
+
+/// `row` starts with a header, which has a range of `text`.
+#[inline(always)]
+pub(super) fn read_entry<'a>(row: &'a [u64], text: &'a [u8]) -> HistoryEntry<'a> {
+    let (&[first_word, _, _, revision, time_ms, key_time, text_range], fields) =
+        row.split_first_chunk::<HEADER_WORD_COUNT>().expect("a row has a header");
+    let [field_count, kind, indexing, ..] = first_word.to_le_bytes();
+    HistoryEntry {
+        key: read_key(row),
+        indexing: [Indexing::Scan, Indexing::Point, Indexing::Filtered][usize::from(indexing.min(2))],
+        revision,
+        time_ms,
+        key_time_s: key_time.checked_sub(1),
+        kind,
+        fields: &fields[..field_count.into()],
+        text: &text[(text_range >> 32) as usize..][..text_range as u32 as usize],
+    }
+}
+
+/// A decoded block.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Rows {
     pub words: Vec<u64>,
@@ -137,42 +162,13 @@ pub(super) struct Rows {
 }
 
 impl Rows {
-    #[inline]
-    pub fn push_entry(&mut self, entry: &HistoryEntry<'_>) {
-        let text_range = self.text.len()..self.text.len() + entry.text.len();
-        assert!(text_range.end <= u32::MAX as usize, "the text of one chunk is below 4 GiB");
-        self.starts.push(self.words.len() as u32);
-        self.words.extend_from_slice(&build_header(Shape::from_entry(entry), entry, text_range));
-        self.words.extend_from_slice(entry.fields);
-        if !entry.text.is_empty() {
-            self.text.extend_from_slice(entry.text);
-        }
-    }
-
-    #[inline]
-    fn split_row(&self, index: usize) -> (&[u64; HEADER_WORD_COUNT], &[u64]) {
-        self.words[self.starts[index] as usize..].split_first_chunk().expect("a row has a header")
-    }
-
     #[inline(always)]
     pub fn get_key(&self, index: usize) -> HistoryKey {
-        let (&[first_word, high, low, ..], _) = self.split_row(index);
-        HistoryKey::new((first_word >> 48) as u8, (first_word >> 32) as u16, high, low)
+        read_key(&self.words[self.starts[index] as usize..])
     }
 
     #[inline(always)]
     pub fn get_entry(&self, index: usize) -> HistoryEntry<'_> {
-        let (&[first_word, _, _, revision, time_ms, key_time, text_range], fields) = self.split_row(index);
-        let [field_count, kind, indexing, ..] = first_word.to_le_bytes();
-        HistoryEntry {
-            key: self.get_key(index),
-            indexing: [Indexing::Scan, Indexing::Point, Indexing::Filtered][usize::from(indexing.min(2))],
-            revision,
-            time_ms,
-            key_time_s: key_time.checked_sub(1),
-            kind,
-            fields: &fields[..field_count.into()],
-            text: &self.text[(text_range >> 32) as usize..][..text_range as u32 as usize],
-        }
+        read_entry(&self.words[self.starts[index] as usize..], &self.text)
     }
 }

@@ -8,13 +8,15 @@ use std::{
 };
 
 use super::{
-    entry::{HistoryEntry, HistoryKey, Rows},
-    memtable::{Chunk, get_key, locate_entry, prefetch_entries, prefetch_words},
+    entry::{HistoryEntry, HistoryKey, Rows, read_entry},
+    memtable::{Chunk, RowPosition, get_key, get_row, prefetch_words},
     run::{RunFile, read_block},
 };
 use crate::{Result, record::RecordReader};
 
-const PREFETCH_ENTRY_COUNT: usize = 8;
+/// Key order visits a memtable at random. A prefetch waits for its address translation, and those overlap only in a loop
+/// that does nothing else.
+const PREFETCH_ENTRY_COUNT: usize = 32;
 
 #[derive(Debug)]
 enum Source {
@@ -27,8 +29,8 @@ enum Source {
     },
     Memory {
         chunks: Arc<[Arc<Chunk>]>,
-        remaining_indexes: std::vec::IntoIter<u32>,
-        entry_index: u32,
+        remaining_positions: std::vec::IntoIter<RowPosition>,
+        position: RowPosition,
     },
 }
 
@@ -53,17 +55,17 @@ impl Source {
                 *next_index += 1;
                 Ok(Some(rows.get_key(*next_index - 1)))
             }
-            Self::Memory { chunks, remaining_indexes, entry_index } => {
-                if remaining_indexes.len().is_multiple_of(PREFETCH_ENTRY_COUNT) {
+            Self::Memory { chunks, remaining_positions, position } => {
+                if remaining_positions.len().is_multiple_of(PREFETCH_ENTRY_COUNT) {
                     // The group after the next, so that it arrives while the next is read.
-                    prefetch_entries(
-                        chunks,
-                        remaining_indexes.as_slice().chunks(PREFETCH_ENTRY_COUNT).nth(1).unwrap_or_default(),
-                    );
+                    let group = remaining_positions.as_slice().chunks(PREFETCH_ENTRY_COUNT).nth(1);
+                    for &later in group.unwrap_or_default() {
+                        prefetch_words(get_row(chunks, later).0.as_ptr());
+                    }
                 }
-                Ok(remaining_indexes.next().map(|index| {
-                    *entry_index = index;
-                    get_key(chunks, index)
+                Ok(remaining_positions.next().map(|next| {
+                    *position = next;
+                    get_key(chunks, next)
                 }))
             }
         }
@@ -71,12 +73,14 @@ impl Source {
 
     #[inline(always)]
     fn get_current_entry(&self) -> HistoryEntry<'_> {
-        let (rows, row_index) = match self {
+        let (row, text) = match self {
             Self::Closed => unreachable!("a closed source is not queued"),
-            Self::Run { rows, next_index, .. } => (rows, next_index - 1),
-            Self::Memory { chunks, entry_index, .. } => locate_entry(chunks, *entry_index),
+            Self::Run { rows, next_index, .. } => {
+                (&rows.words[rows.starts[next_index - 1] as usize..], &rows.text[..])
+            }
+            Self::Memory { chunks, position, .. } => get_row(chunks, *position),
         };
-        rows.get_entry(row_index)
+        read_entry(row, text)
     }
 }
 
@@ -103,18 +107,17 @@ pub struct MergeCursor {
 }
 
 impl MergeCursor {
-    /// `entry_indexes` are the entries of `chunks` in `keys`, in key order.
+    /// `positions` are the entries of `chunks` in `keys`, in key order.
     pub(super) fn new(
         runs: &[Arc<RunFile>],
         chunks: Arc<[Arc<Chunk>]>,
-        entry_indexes: Vec<u32>,
+        positions: Vec<RowPosition>,
         keys: RangeInclusive<HistoryKey>,
     ) -> Self {
         let runs = runs.iter().rev().filter(|run| !keys.is_empty() && run.overlaps_keys(&keys));
         let mut unopened_runs: Vec<_> = runs.cloned().zip(1..).collect();
         unopened_runs.sort_unstable_by_key(|(run, _)| Reverse(run.first_key()));
-        let mut memory =
-            Source::Memory { chunks, remaining_indexes: entry_indexes.into_iter(), entry_index: 0 };
+        let mut memory = Source::Memory { chunks, remaining_positions: positions.into_iter(), position: 0 };
         let first_key = memory.read_next_key().expect("a memtable needs no I/O");
         Self {
             sources: [memory].into_iter().chain(unopened_runs.iter().map(|_| Source::Closed)).collect(),

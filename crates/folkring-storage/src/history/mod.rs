@@ -21,6 +21,7 @@ mod index_merge;
 mod job;
 pub mod log_runs;
 mod memtable;
+mod memtable_index;
 mod merge;
 mod run;
 mod time_ranges;
@@ -276,7 +277,7 @@ impl HistoryStore {
     }
 
     /// Adds an entry. It replaces an earlier one with the same `key` and `indexing`.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, entry: &HistoryEntry<'_>) {
         self.insert_count += 1;
         self.active.insert(entry);

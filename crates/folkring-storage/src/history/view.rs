@@ -75,8 +75,8 @@ impl HistoryView {
 
     /// Returns a cursor for data that is read once, which therefore does not fill the page cache.
     pub fn create_cursor(&self, keys: RangeInclusive<HistoryKey>) -> MergeCursor {
-        let entry_indexes = sort_entries(&self.chunks, std::slice::from_ref(&keys));
-        let mut cursor = MergeCursor::new(&self.runs, self.chunks.clone(), entry_indexes, keys);
+        let positions = sort_entries(&self.chunks, std::slice::from_ref(&keys));
+        let mut cursor = MergeCursor::new(&self.runs, self.chunks.clone(), positions, keys);
         cursor.bypasses_cache = true;
         cursor
     }
@@ -96,14 +96,14 @@ impl HistoryView {
         ranges: &[RangeInclusive<HistoryKey>],
         mut visit_entry: impl FnMut(HistoryEntry<'_>) -> ControlFlow<T>,
     ) -> Result<Option<T>> {
-        let sorted_indexes = sort_entries(&self.chunks, ranges);
-        let mut remaining_indexes = &sorted_indexes[..];
+        let sorted_positions = sort_entries(&self.chunks, ranges);
+        let mut remaining_positions = &sorted_positions[..];
         for range in ranges {
-            let count =
-                remaining_indexes.partition_point(|&index| get_key(&self.chunks, index) <= *range.end());
-            let entry_indexes = remaining_indexes[..count].to_vec();
-            remaining_indexes = &remaining_indexes[count..];
-            let mut cursor = MergeCursor::new(&self.runs, self.chunks.clone(), entry_indexes, range.clone());
+            let count = remaining_positions
+                .partition_point(|&position| get_key(&self.chunks, position) <= *range.end());
+            let positions = remaining_positions[..count].to_vec();
+            remaining_positions = &remaining_positions[count..];
+            let mut cursor = MergeCursor::new(&self.runs, self.chunks.clone(), positions, range.clone());
             while let Some(entry) = cursor.read_entry()? {
                 if let ControlFlow::Break(value) = visit_entry(entry) {
                     return Ok(Some(value));
