@@ -9,12 +9,16 @@
 //! its difference from a prediction: a key from the previous key, a time from the revision, a key's time from the
 //! entry's. The last column names each entry's group, which restores the key order. Texts share one LZ4 block.
 
+use std::hint::select_unpredictable;
+
 use super::{
-    column::{BitReader, BitWriter},
+    column::{BitReader, BitWriter, ColumnPlan},
     entry::{HEADER_WORD_COUNT, HistoryEntry, HistoryKey, Rows, Shape, build_header},
 };
 
 pub(super) const MAXIMUM_ENTRY_COUNT: usize = 512;
+/// An encoder keeps the columns and plans of at most this many shapes from one block to the next.
+const MAXIMUM_IDLE_GROUP_COUNT: usize = 32;
 const TIME_COLUMN_INDEX: usize = 4;
 /// Codes in the revision column. Other revisions follow them.
 const REVISION_IS_LOW: u64 = 0;
@@ -42,15 +46,21 @@ type Column = [u64; MAXIMUM_ENTRY_COUNT + 8];
 struct Group {
     shape: Shape,
     row_count: usize,
-    /// At least one for each word of a row, and then the revisions, which the time model needs.
+    /// The group's index in the block, unless `row_count` is 0.
+    block_index: usize,
+    /// One for each word of a row, and then the revisions, which the time model needs.
     columns: Vec<Column>,
+    plans: Vec<ColumnPlan>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct BlockEncoder {
-    /// The first `group_count` are in use. The others keep their allocations for later blocks.
     groups: Vec<Group>,
-    group_count: usize,
+    /// By [`Shape::compute_hash`], the probable index in `groups`.
+    group_hints: Vec<u16>,
+    /// The index in `groups` of each group of the block.
+    used_indexes: Vec<usize>,
+    group_index_plan: ColumnPlan,
     group_indexes: Vec<u64>,
     text: Vec<u8>,
     previous_key: HistoryKey,
@@ -68,23 +78,30 @@ impl BlockEncoder {
         self.text.len()
     }
 
-    fn add_group(&mut self, shape: Shape) -> usize {
-        match self.groups.get_mut(self.group_count) {
-            Some(group) => group.shape = shape,
-            None => self.groups.push(Group { shape, row_count: 0, columns: Vec::new() }),
+    #[cold]
+    fn find_group(&mut self, shape: Shape) -> usize {
+        let index = self.groups.iter().position(|group| group.shape == shape).unwrap_or(self.groups.len());
+        if index == self.groups.len() {
+            let (columns, plans) = (
+                vec![[0; _]; shape.get_word_count() + 1],
+                vec![ColumnPlan::default(); shape.get_word_count()],
+            );
+            self.groups.push(Group { shape, row_count: 0, block_index: 0, columns, plans });
         }
-        let columns = &mut self.groups[self.group_count].columns;
-        columns.resize_with(columns.len().max(shape.get_word_count() + 1), || [0; _]);
-        self.group_count += 1;
-        self.group_count - 1
+        self.group_hints.resize(usize::from(u8::MAX) + 1, 0);
+        self.group_hints[usize::from(shape.compute_hash())] = index as u16;
+        index
     }
 
     /// Keys must ascend.
     #[inline(always)]
     pub fn push_entry(&mut self, entry: &HistoryEntry<'_>) {
         let (shape, HistoryEntry { key, revision, time_ms, .. }) = (Shape::from_entry(entry), *entry);
-        let group_index = self.groups[..self.group_count].iter().rposition(|group| group.shape == shape);
-        let group_index = group_index.unwrap_or_else(|| self.add_group(shape));
+        let group_index =
+            match self.group_hints.get(usize::from(shape.compute_hash())).map(|&index| usize::from(index)) {
+                Some(index) if self.groups[index].shape == shape => index,
+                _ => self.find_group(shape),
+            };
         let previous_key = std::mem::replace(&mut self.previous_key, key);
         let prefix_delta = key.get_prefix() - previous_key.get_prefix();
         let key_time_code = entry.key_time_s.map_or(0, |time_s| {
@@ -95,16 +112,20 @@ impl BlockEncoder {
             prefix_delta.into(),
             if prefix_delta == 0 { key.high - previous_key.high } else { key.high },
             key.low,
-            match revision {
-                _ if revision == key.low => REVISION_IS_LOW,
-                _ if revision == key.high => REVISION_IS_HIGH,
-                _ => revision + FIRST_REVISION_CODE,
-            },
+            select_unpredictable(
+                revision == key.low,
+                REVISION_IS_LOW,
+                select_unpredictable(revision == key.high, REVISION_IS_HIGH, revision + FIRST_REVISION_CODE),
+            ),
             time_ms,
             key_time_code,
             entry.text.len() as u64,
         ];
         let group = &mut self.groups[group_index];
+        if group.row_count == 0 {
+            group.block_index = self.used_indexes.len();
+            self.used_indexes.push(group_index);
+        }
         let (row_index, (header_columns, field_columns)) =
             (group.row_count, group.columns.split_at_mut(HEADER_WORD_COUNT));
         for (column, word) in header_columns.iter_mut().zip(header) {
@@ -115,7 +136,7 @@ impl BlockEncoder {
         }
         field_columns[entry.fields.len()][row_index] = revision;
         group.row_count += 1;
-        self.group_indexes.push(group_index as u64);
+        self.group_indexes.push(group.block_index as u64);
         if !entry.text.is_empty() {
             self.text.extend_from_slice(entry.text);
         }
@@ -135,11 +156,12 @@ impl BlockEncoder {
         let time_per_revision =
             duration.checked_div((last_revision - first_revision).into()).unwrap_or(0) as u64;
         let model = TimeModel { first_revision, time_per_revision };
-        let group_count = std::mem::take(&mut self.group_count);
+        let group_count = self.used_indexes.len();
         for number in [self.text.len() as u64, first_revision, time_per_revision, group_count as u64] {
             self.bits.write_number(number);
         }
-        for Group { shape, row_count, columns } in &mut self.groups[..group_count] {
+        for group_index in self.used_indexes.drain(..) {
+            let Group { shape, row_count, columns, plans, .. } = &mut self.groups[group_index];
             let (row_count, (columns, revisions)) =
                 (std::mem::take(row_count), columns.split_at_mut(shape.get_word_count()));
             self.bits.write_number(shape.0.into());
@@ -148,9 +170,14 @@ impl BlockEncoder {
             {
                 *time_ms = time_ms.wrapping_sub(model.predict_time(revision));
             }
-            columns.iter_mut().for_each(|column| self.bits.write_column(&mut column[..row_count]));
+            for (column, plan) in std::iter::zip(columns, plans) {
+                self.bits.write_column(&mut column[..row_count], plan);
+            }
         }
-        self.bits.write_column(&mut self.group_indexes);
+        self.bits.write_column(&mut self.group_indexes, &mut self.group_index_plan);
+        if self.groups.len() > MAXIMUM_IDLE_GROUP_COUNT {
+            (self.groups, self.group_hints) = Default::default();
+        }
         let text = if self.text.is_empty() { Vec::new() } else { lz4_flex::block::compress(&self.text) };
         let mut block = [&(text.len() as u32).to_le_bytes()[..], &text].concat();
         self.bits.drain_into(&mut block);

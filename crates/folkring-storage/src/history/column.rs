@@ -15,6 +15,8 @@ use std::hint::select_unpredictable;
 /// Holds a width from 0 to 64.
 const WIDTH_BITS: u32 = 7;
 const MAX_SAMPLE_COUNT: usize = 32;
+/// A column of a block has about 50 values, so planning it costs more than packing it. A plan serves this many blocks.
+const BLOCKS_PER_PLAN: u8 = 16;
 /// Follows the last value, so that a reader can always load 16 bytes.
 const PADDING_BYTES: usize = 16;
 
@@ -33,6 +35,32 @@ fn count_bits(value: u64) -> u32 {
 pub(super) struct BitWriter {
     words: Vec<u64>,
     bit_count: usize,
+}
+
+/// The choices for one column, which the same column of the next blocks repeats. They affect only the size.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ColumnPlan {
+    remaining_block_count: u8,
+    divisor: u64,
+    /// `u32::MAX` for no selectors.
+    short_width: u32,
+}
+
+/// Replaces each value by its distance from `minimum`, divided by `divisor`. Changes nothing and returns false if a distance
+/// is not a multiple.
+#[inline(always)]
+fn divide_distances(values: &mut [u64], minimum: u64, divisor: u64) -> bool {
+    // A multiple times the inverse of the divisor's odd part, modulo 2^64, is the quotient. Other values give larger results.
+    let (shift, odd_part) = (divisor.trailing_zeros(), divisor >> divisor.trailing_zeros());
+    let inverse = (0..5).fold(odd_part, |inverse, _| {
+        inverse.wrapping_mul(2_u64.wrapping_sub(odd_part.wrapping_mul(inverse)))
+    });
+    let divide = |value: u64| (value - minimum).wrapping_mul(inverse).rotate_right(shift);
+    let is_exact = values.iter().fold(0, |largest, &value| largest.max(divide(value))) <= u64::MAX / divisor;
+    if is_exact {
+        values.iter_mut().for_each(|value| *value = divide(*value));
+    }
+    is_exact
 }
 
 /// Returns the short width with which a sample of the column is smallest, or `long_width` if selectors save nothing.
@@ -100,6 +128,7 @@ impl BitWriter {
         BitCursor { words: &mut self.words, bit_count: self.bit_count, last_word }
     }
 
+    #[inline(always)]
     pub fn write_number(&mut self, value: u64) {
         let mut cursor = self.create_cursor(2);
         cursor.write_bits(count_bits(value).into(), WIDTH_BITS);
@@ -108,21 +137,21 @@ impl BitWriter {
     }
 
     /// Overwrites `values`, which must not be empty.
-    pub fn write_column(&mut self, values: &mut [u64]) {
+    pub fn write_column(&mut self, values: &mut [u64], plan: &mut ColumnPlan) {
         #[cfg(target_arch = "x86_64")]
         if has_avx2() {
             #[target_feature(enable = "avx2,bmi2,lzcnt")]
-            fn encode_with_avx2(writer: &mut BitWriter, values: &mut [u64]) {
-                writer.encode_column(values)
+            fn encode_with_avx2(writer: &mut BitWriter, values: &mut [u64], plan: &mut ColumnPlan) {
+                writer.encode_column(values, plan)
             }
             // SAFETY: the processor has the enabled features.
-            return unsafe { encode_with_avx2(self, values) };
+            return unsafe { encode_with_avx2(self, values, plan) };
         }
-        self.encode_column(values)
+        self.encode_column(values, plan)
     }
 
     #[inline(always)]
-    fn encode_column(&mut self, values: &mut [u64]) {
+    fn encode_column(&mut self, values: &mut [u64], plan: &mut ColumnPlan) {
         let mut varying_bits = 0;
         for &value in &*values {
             varying_bits |= value ^ values[0];
@@ -137,15 +166,25 @@ impl BitWriter {
         }
         self.write_number(minimum);
         let largest_distance = maximum - minimum;
-        let divisor = find_divisor(values, minimum, largest_distance);
-        if divisor > 1 {
-            for value in &mut *values {
-                *value = (*value - minimum) / divisor;
-            }
-            minimum = 0;
+        let keeps_plan = plan.remaining_block_count > 0
+            && (plan.divisor == 1 || divide_distances(values, minimum, plan.divisor));
+        if !keeps_plan {
+            plan.divisor = find_divisor(values, minimum, largest_distance);
+            assert!(plan.divisor == 1 || divide_distances(values, minimum, plan.divisor));
         }
-        let long_width = count_bits(largest_distance / divisor);
-        let short_width = select_short_width(values, minimum, long_width);
+        let divisor = plan.divisor;
+        let (minimum, long_width) = match divisor {
+            1 => (minimum, count_bits(largest_distance)),
+            _ => (0, count_bits(largest_distance / divisor)),
+        };
+        if !keeps_plan {
+            let short_width = select_short_width(values, minimum, long_width);
+            plan.short_width = if short_width == long_width { u32::MAX } else { short_width };
+            // A few values say little about the next block.
+            plan.remaining_block_count = BLOCKS_PER_PLAN.min((values.len() / 2).min(255) as u8).max(1);
+        }
+        plan.remaining_block_count -= 1;
+        let short_width = plan.short_width.min(long_width);
         self.write_number(divisor);
         let (mut cursor, short_mask) = (self.create_cursor(values.len() * 2 + 1), build_mask(short_width));
         cursor.write_bits((short_width << WIDTH_BITS | long_width).into(), 2 * WIDTH_BITS);
@@ -273,6 +312,7 @@ mod tests {
     #[test]
     fn columns_of_every_pair_of_widths_survive_a_round_trip() {
         let (mut random, mut writer) = (rand_chacha::ChaCha8Rng::seed_from_u64(0), BitWriter::default());
+        let mut plan = ColumnPlan::default();
         for (long_width, short_width) in (0..=64).flat_map(|long| (0..=long).map(move |short| (long, short)))
         {
             let columns = [random.random_range(1..200), 64].map(|value_count| {
@@ -284,7 +324,7 @@ mod tests {
                 Vec::from_iter((0..value_count).map(generate_value).map(|value| value.wrapping_mul(factor)))
             });
             let mut data = Vec::new();
-            columns.iter().for_each(|column| writer.write_column(&mut column.clone()));
+            columns.iter().for_each(|column| writer.write_column(&mut column.clone(), &mut plan));
             writer.drain_into(&mut data);
             let mut reader = BitReader::new(&data);
             for expected in columns {
@@ -292,6 +332,24 @@ mod tests {
                 reader.read_column(&mut values, 1).unwrap();
                 assert_eq!(values, expected, "widths {long_width} and {short_width}");
             }
+        }
+    }
+
+    #[test]
+    fn plan_of_an_earlier_block_never_changes_a_value() {
+        let (random, mut writer) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), BitWriter::default());
+        let mut plan = ColumnPlan::default();
+        for _ in 0..3_000 {
+            let (factor, base) =
+                ([100, 100, 100, 300, 50, 1 << 40, 7][random.random_range(0..7)], random.random::<u32>());
+            let mut expected =
+                Vec::from_iter((0..40).map(|_| u64::from(base) + factor * random.random_range(0..9_000)));
+            expected[39] += u64::from(random.random_bool(0.02)) << random.random_range(0..63);
+            let (mut data, mut values) = (Vec::new(), [0; 40]);
+            writer.write_column(&mut expected.clone(), &mut plan);
+            writer.drain_into(&mut data);
+            BitReader::new(&data).read_column(&mut values, 1).unwrap();
+            assert_eq!(values[..], expected);
         }
     }
 }

@@ -31,6 +31,7 @@ impl HistoryKey {
     }
 
     /// Omits `low`, so that a filter can exclude all keys that differ only in it.
+    #[inline]
     pub(super) fn compute_hash(self) -> u64 {
         xxh3_64_with_seed(&self.high.to_le_bytes(), self.get_prefix().into())
     }
@@ -100,11 +101,18 @@ pub(super) const HEADER_WORD_COUNT: usize = 7;
 pub(super) struct Shape(pub u32);
 
 impl Shape {
+    #[inline(always)]
     pub fn from_entry(entry: &HistoryEntry<'_>) -> Self {
         let field_count = u8::try_from(entry.fields.len()).expect("an entry has at most 255 fields");
         Self(u32::from_le_bytes([field_count, entry.kind, entry.indexing as u8, 0]))
     }
 
+    #[inline(always)]
+    pub fn compute_hash(self) -> u8 {
+        (self.0.wrapping_mul(0x9e37_79b1) >> 24) as u8
+    }
+
+    #[inline(always)]
     pub fn get_word_count(self) -> usize {
         HEADER_WORD_COUNT + usize::from(self.0 as u8)
     }
