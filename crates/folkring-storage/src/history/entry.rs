@@ -30,6 +30,13 @@ impl HistoryKey {
         u32::from(self.table) << 16 | u32::from(self.slot)
     }
 
+    /// Like `<`, without a branch.
+    #[inline(always)]
+    pub(super) fn is_before(self, other: Self) -> bool {
+        let join_fields = |key: Self| u128::from(key.get_prefix()) << 64 | u128::from(key.high);
+        join_fields(self) < join_fields(other) + u128::from(self.low < other.low)
+    }
+
     /// Omits `low`, so that a filter can exclude all keys that differ only in it.
     #[inline]
     pub(super) fn compute_hash(self) -> u64 {

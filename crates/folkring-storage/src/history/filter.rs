@@ -30,6 +30,13 @@ impl BloomFilter {
     }
 
     #[inline]
+    pub fn prefetch_block(&self, hash: u64) {
+        branches::prefetch_read_data::<u8, 0>(
+            self.bytes.as_ptr().wrapping_add(4 * self.compute_probe(hash).0),
+        );
+    }
+
+    #[inline]
     pub fn insert(&mut self, hash: u64) {
         let (word_index, masks) = self.compute_probe(hash);
         for (word, mask) in self.bytes.as_chunks_mut().0[word_index..][..8].iter_mut().zip(masks) {

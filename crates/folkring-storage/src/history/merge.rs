@@ -1,11 +1,6 @@
 //! Merges runs and memtables into one sequence in key order, in which the newest entry of a key wins.
 
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, binary_heap::PeekMut},
-    ops::RangeInclusive,
-    sync::Arc,
-};
+use std::{cmp::Reverse, ops::RangeInclusive, sync::Arc};
 
 use super::{
     entry::{HistoryEntry, HistoryKey, Rows, read_entry},
@@ -49,6 +44,7 @@ impl Source {
                     *next_index = 0;
                 }
                 // Other runs are read before the next row of this one, which leaves time to load it.
+                branches::prefetch_read_data::<u32, 0>(rows.starts.as_ptr().wrapping_add(*next_index + 4));
                 if let Some(&start) = rows.starts.get(*next_index + 1) {
                     prefetch_words(rows.words.as_ptr().wrapping_add(start as usize));
                 }
@@ -84,11 +80,73 @@ impl Source {
     }
 }
 
-/// A key in a form that usually compares in one step: its prefix with `high`, and then `low`.
-type SortKey = (u128, u64);
+/// A source's current key and its index, in a form that compares without a branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct QueueItem {
+    prefix_and_high: u128,
+    low_and_source: u128,
+}
 
-fn build_sort_key(key: HistoryKey) -> SortKey {
-    (u128::from(key.get_prefix()) << 64 | u128::from(key.high), key.low)
+impl QueueItem {
+    #[inline(always)]
+    fn new(key: HistoryKey, source_index: usize) -> Self {
+        Self {
+            prefix_and_high: u128::from(key.get_prefix()) << 64 | u128::from(key.high),
+            low_and_source: u128::from(key.low) << 64 | source_index as u128,
+        }
+    }
+
+    #[inline(always)]
+    fn is_before(self, other: Self) -> bool {
+        // The prefix has 24 bits, so the sum cannot overflow.
+        self.prefix_and_high < other.prefix_and_high + u128::from(self.low_and_source < other.low_and_source)
+    }
+
+    #[inline(always)]
+    fn has_key_of(self, other: Self) -> bool {
+        (self.prefix_and_high ^ other.prefix_and_high) | (self.low_and_source ^ other.low_and_source) >> 64
+            == 0
+    }
+
+    #[inline(always)]
+    fn get_source_index(self) -> usize {
+        self.low_and_source as u64 as usize
+    }
+}
+
+/// A binary heap whose first item is the least.
+#[derive(Debug, Default)]
+struct Queue(Vec<QueueItem>);
+
+impl Queue {
+    fn push_item(&mut self, item: QueueItem) {
+        self.0.push(item);
+        self.move_up(self.0.len() - 1, item);
+    }
+
+    #[inline(always)]
+    fn move_up(&mut self, mut index: usize, item: QueueItem) {
+        while index > 0 && item.is_before(self.0[(index - 1) / 2]) {
+            self.0[index] = self.0[(index - 1) / 2];
+            index = (index - 1) / 2;
+        }
+        self.0[index] = item;
+    }
+
+    /// Without `item`, removes the first. A run's next key usually belongs near the leaves, so the search descends to a leaf,
+    /// which needs no unpredictable branch, and returns from there.
+    #[inline(always)]
+    fn replace_first(&mut self, item: Option<QueueItem>) {
+        let Some(item) = item.or_else(|| self.0.pop().filter(|_| !self.0.is_empty())) else { return };
+        let (items, mut index) = (&mut self.0[..], 0);
+        while 2 * index + 1 < items.len() {
+            let (left, right) = (2 * index + 1, (2 * index + 2).min(items.len() - 1));
+            let child = left + usize::from(items[right].is_before(items[left]));
+            items[index] = items[child];
+            index = child;
+        }
+        self.move_up(index, item);
+    }
 }
 
 /// Reads a key range of a [`super::HistoryView`]. It can move between disk jobs.
@@ -97,11 +155,12 @@ pub struct MergeCursor {
     /// Newest first.
     sources: Vec<Source>,
     /// The current key and the index of each open source.
-    queue: BinaryHeap<Reverse<(SortKey, usize)>>,
+    queue: Queue,
     /// The runs that the cursor has not reached, with their source indexes, by descending first key. A copied
     /// history has many runs with disjoint keys, which are thus not all open at once.
     unopened_runs: Vec<(Arc<RunFile>, usize)>,
-    previous_key: Option<SortKey>,
+    /// What the last call has returned. It is still the first of `queue`.
+    previous_item: Option<QueueItem>,
     keys: RangeInclusive<HistoryKey>,
     pub(super) bypasses_cache: bool,
 }
@@ -121,9 +180,9 @@ impl MergeCursor {
         let first_key = memory.read_next_key().expect("a memtable needs no I/O");
         Self {
             sources: [memory].into_iter().chain(unopened_runs.iter().map(|_| Source::Closed)).collect(),
-            queue: first_key.map(|key| Reverse((build_sort_key(key), 0))).into_iter().collect(),
+            queue: Queue(Vec::from_iter(first_key.map(|key| QueueItem::new(key, 0)))),
             unopened_runs,
-            previous_key: None,
+            previous_item: None,
             keys,
             bypasses_cache: false,
         }
@@ -137,7 +196,7 @@ impl MergeCursor {
         self.sources[source_index] = Source::Run { reader, rows: Rows::default(), next_index: 0 };
         while let Some(key) = self.sources[source_index].read_next_key()? {
             if key >= *self.keys.start() {
-                self.queue.push(Reverse((build_sort_key(key), source_index)));
+                self.queue.push_item(QueueItem::new(key, source_index));
                 break;
             }
         }
@@ -147,24 +206,27 @@ impl MergeCursor {
     /// After an error the cursor must be discarded.
     #[inline(always)]
     pub fn read_entry(&mut self) -> Result<Option<HistoryEntry<'_>>> {
-        loop {
-            while let Some((run, source_index)) = self.unopened_runs.pop_if(|(run, _)| {
-                self.queue.peek().is_none_or(|Reverse((key, _))| build_sort_key(run.first_key()) <= *key)
-            }) {
-                self.open_run(&run, source_index)?;
-            }
-            let Some(mut first) = self.queue.peek_mut() else { return Ok(None) };
-            let Reverse((key, source_index)) = *first;
-            if key > build_sort_key(*self.keys.end()) {
-                return Ok(None);
-            }
-            if self.previous_key.replace(key) != Some(key) {
-                return Ok(Some(self.sources[source_index].get_current_entry()));
-            }
-            match self.sources[source_index].read_next_key()? {
-                Some(next_key) => *first = Reverse((build_sort_key(next_key), source_index)),
-                None => drop(PeekMut::pop(first)),
+        if let Some(previous) = self.previous_item.take() {
+            // Older entries of the same key follow it.
+            let mut first = previous;
+            loop {
+                let source_index = first.get_source_index();
+                let next_key = self.sources[source_index].read_next_key()?;
+                self.queue.replace_first(next_key.map(|key| QueueItem::new(key, source_index)));
+                match self.queue.0.first() {
+                    Some(&next) if next.has_key_of(previous) => first = next,
+                    _ => break,
+                }
             }
         }
+        while let Some((run, source_index)) = self.unopened_runs.pop_if(|(run, _)| {
+            self.queue.0.first().is_none_or(|first| !first.is_before(QueueItem::new(run.first_key(), 0)))
+        }) {
+            self.open_run(&run, source_index)?;
+        }
+        let end = QueueItem::new(*self.keys.end(), usize::MAX);
+        let Some(&first) = self.queue.0.first().filter(|first| first.is_before(end)) else { return Ok(None) };
+        self.previous_item = Some(first);
+        Ok(Some(self.sources[first.get_source_index()].get_current_entry()))
     }
 }

@@ -86,6 +86,7 @@ struct Footer {
     pages: Vec<IndexItem>,
 }
 
+#[inline(always)]
 fn extend_range(range: &mut Range<u64>, value: u64) {
     *range =
         if range.is_empty() { value..value + 1 } else { range.start.min(value)..range.end.max(value + 1) };
@@ -313,12 +314,13 @@ impl RunWriter {
     /// Adds `entry` to the footer and the filter.
     #[inline(always)]
     fn index_entry(&mut self, entry: &HistoryEntry<'_>) {
-        match self.last_key.replace(entry.key) {
+        match &self.last_key {
             Some(last_key) => {
-                assert!(last_key < entry.key, "key {:?} follows {:?}", { entry.key }, { last_key })
+                assert!(last_key.is_before(entry.key), "key {:?} follows {:?}", { entry.key }, { *last_key })
             }
             None => self.footer.first_key = entry.key,
         }
+        self.last_key = Some(entry.key);
         extend_range(&mut self.footer.revisions, entry.revision);
         if entry.indexing == Indexing::Filtered {
             self.footer.filtered_count += 1;
@@ -363,6 +365,7 @@ impl RunWriter {
     fn write_block(&mut self, page_block_count: usize) -> Result<()> {
         let Some(last_key) = self.last_key else { return Ok(()) };
         if let Some(filter) = &mut self.filter {
+            self.block_hashes.iter().for_each(|&hash| filter.prefetch_block(hash));
             self.block_hashes.drain(..).for_each(|hash| filter.insert(hash));
         }
         if self.block.entry_count() > 0 {
