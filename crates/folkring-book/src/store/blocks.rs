@@ -16,12 +16,11 @@ pub fn prefetch_address<T>(address: *const T) {
     branches::prefetch_read_data::<T, 0>(address);
 }
 
-/// Prefetches every cache line of a value of up to 128 bytes.
+/// Prefetches the first and the last cache line of a value.
 #[inline]
 pub(super) fn prefetch_value<T>(address: *const T) {
-    for offset in [0, size_of::<T>() / 2, size_of::<T>() - 1] {
-        prefetch_address(address.cast::<u8>().wrapping_add(offset));
-    }
+    prefetch_address(address);
+    prefetch_address(address.cast::<u8>().wrapping_add(size_of::<T>() - 1));
 }
 
 #[derive(Debug, Default)]
@@ -48,6 +47,25 @@ impl RecordList {
         self.length += 1;
     }
 
+    /// `first_index` is at most `second_index`.
+    #[inline]
+    pub fn swap_records(&mut self, first_index: usize, second_index: usize) {
+        let [first_offset, second_offset] = [first_index, second_index].map(|index| index % BLOCK_LENGTH);
+        match &mut self.blocks[first_index / BLOCK_LENGTH..=second_index / BLOCK_LENGTH] {
+            [first, .., second] => std::mem::swap(&mut first[first_offset], &mut second[second_offset]),
+            blocks => blocks[0].swap(first_offset, second_offset),
+        }
+    }
+
+    /// `length` is at most the present one.
+    pub fn truncate(&mut self, length: usize) {
+        self.blocks.truncate(length.div_ceil(BLOCK_LENGTH));
+        if let Some(block) = self.blocks.get_mut(length / BLOCK_LENGTH) {
+            block.truncate(length % BLOCK_LENGTH);
+        }
+        self.length = length;
+    }
+
     /// Frees each block as soon as it is consumed, so a list that is built from the records reuses it.
     pub fn into_records(self) -> impl Iterator<Item = OfferRecord> {
         self.blocks.into_iter().flatten()
@@ -63,7 +81,7 @@ impl RecordList {
         prefetch_value(self.blocks.as_ptr().wrapping_add(index / BLOCK_LENGTH));
     }
 
-    /// `index` may be the length.
+    /// `index` may exceed the length.
     #[inline]
     pub fn prefetch_record(&self, index: usize) {
         if let Some(block) = self.blocks.get(index / BLOCK_LENGTH) {

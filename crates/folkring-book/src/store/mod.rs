@@ -25,6 +25,8 @@ use self::table::{Selection, SlotTable};
 use self::undo::{ChunkedQueue, UndoLog, UndoPosition};
 use crate::{KeyHash, MemberId, OfferId, OfferStatus, Revision, SLOT_COUNT, Slot, UnixMillis};
 
+/// The lookups that [`OfferStore::prefetch_offers`] handles without an allocation.
+const PREFETCH_GROUP_SIZE: usize = 128;
 /// Closed offers that one call of [`OfferStore::collect_garbage`] removes.
 const MAX_REMOVALS_PER_STEP: u32 = 64;
 
@@ -228,7 +230,7 @@ impl OfferStore {
     /// Overlaps the cache misses of upcoming accesses to a few dozen offers.
     #[inline]
     pub fn prefetch_offers(&self, offer_ids: impl Iterator<Item = OfferId>) {
-        table::prefetch_lookups(&self.tables, &offer_ids.collect::<SmallVec<[_; 64]>>());
+        table::prefetch_lookups(&self.tables, &offer_ids.collect::<SmallVec<[_; PREFETCH_GROUP_SIZE]>>());
     }
 
     /// Returns `None` if the offer does not exist, or was closed at or before the oldest revision.

@@ -7,14 +7,17 @@
 
 use smallvec::SmallVec;
 
-use super::OfferRecord;
 use super::blocks::{RecordList, prefetch_address, prefetch_value};
+use super::{OfferRecord, PREFETCH_GROUP_SIZE};
 use crate::{MemberId, OfferId};
 
 /// An index entry is a fingerprint above a record index, or `EMPTY_ENTRY`.
 const RECORD_INDEX_MASK: u16 = 0x3ff;
 const EMPTY_ENTRY: u16 = u16::MAX;
 const MAX_RECORD_COUNT: usize = RECORD_INDEX_MASK as usize;
+
+/// Blocks are too short for the processor to detect a scan.
+const SCAN_PREFETCH_DISTANCE: usize = 16;
 
 /// A tag is `REMOVED_TAG` or a non-zero 7-bit hash of the member, with `CLOSED_FLAG` for a closed offer.
 const REMOVED_TAG: u8 = 0;
@@ -32,8 +35,6 @@ fn compute_tag(member_id: MemberId) -> u8 {
 
 #[derive(Debug, Default)]
 struct Segment {
-    /// At most the first record's id, and above every id of the previous segment.
-    first_id: OfferId,
     /// Linear probing, at most half full.
     index: Box<[u16]>,
     records: RecordList,
@@ -81,9 +82,8 @@ impl Segment {
         self.index[bucket & mask] = fingerprint | record_index as u16;
     }
 
-    fn rebuild_index(&mut self, capacity: usize) {
+    fn clear_index(&mut self, capacity: usize) {
         self.index = vec![EMPTY_ENTRY; (2 * capacity).next_power_of_two().max(8)].into();
-        (0..self.records.len()).for_each(|record_index| self.index_record(record_index));
     }
 
     fn append_record(&mut self, record: OfferRecord) {
@@ -92,7 +92,11 @@ impl Segment {
         self.records.push(record);
         if 2 * self.records.len() > self.index.len() {
             // Growing by a factor of four indexes a record 1.3 times instead of twice.
-            self.rebuild_index((2 * self.records.len()).min(MAX_RECORD_COUNT));
+            self.clear_index((2 * self.records.len()).min(MAX_RECORD_COUNT));
+            for record_index in 0..self.records.len() {
+                self.records.prefetch_record(record_index + SCAN_PREFETCH_DISTANCE);
+                self.index_record(record_index);
+            }
         } else {
             self.index_record(record_count);
         }
@@ -104,16 +108,27 @@ impl Segment {
 
     /// Drops the removed records, and appends the retained ones of `successor`.
     fn compact_records(&mut self, successor: Self) {
-        self.tags.extend(successor.tags);
-        let records =
-            std::mem::take(&mut self.records).into_records().chain(successor.records.into_records());
-        records
-            .zip(&self.tags)
-            .filter(|(_, tag)| **tag != REMOVED_TAG)
-            .for_each(|(record, _)| self.records.push(record));
-        self.tags.retain(|&tag| tag != REMOVED_TAG);
+        self.clear_index(self.count_retained() + successor.count_retained());
+        let mut retained_count = 0;
+        for record_index in 0..self.records.len() {
+            self.records.prefetch_record(record_index + SCAN_PREFETCH_DISTANCE);
+            if self.tags[record_index] != REMOVED_TAG {
+                self.records.swap_records(retained_count, record_index);
+                self.tags[retained_count] = self.tags[record_index];
+                self.index_record(retained_count);
+                retained_count += 1;
+            }
+        }
+        self.records.truncate(retained_count);
+        self.tags.truncate(retained_count);
         self.removed_count = 0;
-        self.rebuild_index(self.records.len());
+        for (record, tag) in
+            successor.records.into_records().zip(successor.tags).filter(|(_, tag)| *tag != REMOVED_TAG)
+        {
+            self.records.push(record);
+            self.tags.push(tag);
+            self.index_record(self.tags.len() - 1);
+        }
     }
 }
 
@@ -127,6 +142,9 @@ pub(super) enum Selection {
 
 #[derive(Debug, Default)]
 pub(super) struct SlotTable {
+    /// Of each segment: at most its first record's id, and above every id of the previous one. They are apart from the
+    /// segments, so that a search reads one or two cache lines.
+    first_ids: Vec<OfferId>,
     segments: Vec<Segment>,
     /// The wrapping sum of the open offers' hashes.
     pub hash: u64,
@@ -137,7 +155,7 @@ pub(super) struct SlotTable {
 impl SlotTable {
     #[inline]
     fn find_segment(&self, offer_id: OfferId) -> Option<usize> {
-        self.segments.partition_point(|segment| segment.first_id <= offer_id).checked_sub(1)
+        self.first_ids.partition_point(|&first_id| first_id <= offer_id).checked_sub(1)
     }
 
     #[inline]
@@ -168,7 +186,8 @@ impl SlotTable {
         self.open_count += 1;
         self.last_id = record.offer_id;
         if self.segments.last().is_none_or(|last| last.records.len() == MAX_RECORD_COUNT) {
-            self.segments.push(Segment { first_id: record.offer_id, ..Segment::default() });
+            self.first_ids.push(record.offer_id);
+            self.segments.push(Segment::default());
         }
         self.segments.last_mut().expect("a segment was just ensured").append_record(record);
     }
@@ -192,8 +211,10 @@ impl SlotTable {
         let fits =
             |&index: &usize| self.segments[index].count_retained() + retained_count <= MAX_RECORD_COUNT;
         if retained_count == 0 {
+            self.first_ids.remove(segment_index);
             self.segments.remove(segment_index);
         } else if let Some(previous_index) = segment_index.checked_sub(1).filter(fits) {
+            self.first_ids.remove(segment_index);
             let segment = self.segments.remove(segment_index);
             self.segments[previous_index].compact_records(segment);
         } else {
@@ -213,17 +234,25 @@ impl SlotTable {
             Selection::OpenOfMember(member_id) => (Some(member_id), u8::MAX),
         };
         let expected_tag = member_id.map_or(0, compute_tag);
-        self.segments[self.find_segment(first_id).unwrap_or(0)..].iter().flat_map(move |segment| {
-            let start = if segment.first_id < first_id {
-                segment.records.partition_point(|record| record.offer_id < first_id)
-            } else {
-                0
-            };
-            std::iter::zip(&segment.tags[start..], start..)
-                .filter(move |&(&tag, _)| tag & tag_mask == expected_tag && tag != REMOVED_TAG)
-                .map(|(_, record_index)| &segment.records[record_index])
-                .filter(move |record| member_id.is_none_or(|member_id| record.member_id() == member_id))
-        })
+        let segments = std::iter::zip(&self.first_ids, &self.segments);
+        segments.skip(self.find_segment(first_id).unwrap_or(0)).flat_map(
+            move |(&segment_first_id, segment)| {
+                let start = if segment_first_id < first_id {
+                    segment.records.partition_point(|record| record.offer_id < first_id)
+                } else {
+                    0
+                };
+                std::iter::zip(&segment.tags[start..], start..)
+                    .filter(move |&(&tag, _)| tag & tag_mask == expected_tag && tag != REMOVED_TAG)
+                    .map(move |(_, record_index)| {
+                        if member_id.is_none() {
+                            segment.records.prefetch_record(record_index + SCAN_PREFETCH_DISTANCE);
+                        }
+                        &segment.records[record_index]
+                    })
+                    .filter(move |record| member_id.is_none_or(|member_id| record.member_id() == member_id))
+            },
+        )
     }
 }
 
@@ -231,23 +260,29 @@ impl SlotTable {
 /// misses overlap. For an absent offer, it prefetches the memory that its post writes.
 pub(super) fn prefetch_lookups(tables: &[SlotTable], offer_ids: &[OfferId]) {
     let get_table = |offer_id: OfferId| &tables[offer_id.slot().index()];
+    offer_ids.iter().for_each(|&offer_id| prefetch_value(get_table(offer_id)));
     for &offer_id in offer_ids {
-        get_table(offer_id).segments.iter().rev().take(2).for_each(|segment| prefetch_value(segment));
+        let ids = get_table(offer_id).first_ids.as_ptr_range();
+        prefetch_address(ids.start);
+        prefetch_address(ids.end.wrapping_sub(1));
     }
-    let mut lookups = SmallVec::<[_; 64]>::new();
+    let mut lookups = SmallVec::<[_; PREFETCH_GROUP_SIZE]>::new();
     for &offer_id in offer_ids {
         let table = get_table(offer_id);
-        let Some(segment) = table.find_segment(offer_id).map(|index| &table.segments[index]) else {
-            continue;
-        };
-        prefetch_address(&segment.index[Segment::hash_id(offer_id).0 & (segment.index.len() - 1)]);
-        lookups.push((offer_id, segment, 0));
+        if let Some(segment) = table.find_segment(offer_id).map(|index| &table.segments[index]) {
+            prefetch_value(segment);
+            lookups.push((offer_id, segment, offer_id > table.last_id, 0));
+        }
     }
-    for (offer_id, segment, record_index) in &mut lookups {
-        *record_index = segment.probe_index(*offer_id, |_| true).unwrap_or(segment.records.len());
+    for &(offer_id, segment, ..) in &lookups {
+        prefetch_address(&segment.index[Segment::hash_id(offer_id).0 & (segment.index.len() - 1)]);
+    }
+    for (offer_id, segment, is_post, record_index) in &mut lookups {
+        let found_index = if *is_post { None } else { segment.probe_index(*offer_id, |_| true) };
+        *record_index = found_index.unwrap_or(segment.records.len());
         segment.records.prefetch_block_address(*record_index);
     }
-    for &(_, segment, record_index) in &lookups {
+    for &(_, segment, _, record_index) in &lookups {
         segment.records.prefetch_record(record_index);
         prefetch_address(segment.tags.as_ptr().wrapping_add(record_index));
     }
