@@ -98,7 +98,14 @@ pub fn take_varint_if(bytes: &mut &[u8], is_present: bool) -> u64 {
 /// For a value of more than eight bytes, or within the last eight bytes.
 #[inline(never)]
 fn split_varint(bytes: &[u8]) -> (u64, &[u8]) {
-    postcard::take_from_bytes(bytes).expect("the input starts with a varint")
+    let mut value = 0;
+    for (index, &byte) in bytes.iter().enumerate().take(10) {
+        value |= u64::from(byte & 0x7f) << (7 * index);
+        if byte < 0x80 {
+            return (value, &bytes[index + 1..]);
+        }
+    }
+    panic!("the input does not start with a varint")
 }
 
 #[cfg(test)]

@@ -17,14 +17,15 @@
 //! these entries, so they must not depend on anything but the log. Releases up to 0.2.0 wrote a fill without its neighbours,
 //! and replicas change their release at different revisions, so the hash omits those two fields.
 
-use folkring_book::store::OfferRecord;
+use folkring_book::store::{OfferRecord, prefetch_address};
 use folkring_book::wants::{EncodedWants, take_want};
 use folkring_book::{
-    Fill, Good, KeyHash, Neighbours, OfferId, OfferState, OfferStatus, Operation, Revision, UnixMillis, Want,
+    Fill, Good, KeyHash, Neighbours, OfferId, OfferState, OfferStatus, Operation, Revision, Slot, UnixMillis,
+    Want,
 };
 use folkring_storage::{HistoryEntry, HistoryKey, HistoryStore, Indexing};
 use folkring_wire::batch::{Detail, EncodedLoop, Spend, Transaction};
-use folkring_wire::codec::{append_value, take_slice, take_value, take_varint};
+use folkring_wire::codec::{append_value, take_slice, take_varint};
 
 use crate::closed_keys::{build_search_key, insert_closed_key};
 use crate::keys::{
@@ -122,6 +123,12 @@ impl<'a> EntryWriter<'a> {
         }
     }
 
+    /// Call it some time before the first entry of `slot` is written.
+    #[inline]
+    pub fn prefetch_slot(&self, slot: Slot) {
+        prefetch_address(&self.hashes.0[slot.index()]);
+    }
+
     fn insert_entry(&mut self, key: HistoryKey, kind: u8, indexing: Indexing, key_time_s: Option<u64>) {
         let entry = HistoryEntry {
             key,
@@ -158,8 +165,9 @@ impl<'a> EntryWriter<'a> {
 
     /// `identity` is an encoded `OfferIdentity`. The encoded `Wants` follow it, unless they are in `wants`.
     fn push_offer(&mut self, ages: [u64; 2], state: &OfferState, mut identity: &[u8], wants: Option<&[u8]>) {
-        let (member_id, give_good, labels): (u64, u64, &[u8]) = take_value(&mut identity);
-        let (wants, label_length) = (wants.unwrap_or(identity), labels.len() as u64);
+        let [member_id, give_good, label_length] = [(); 3].map(|()| take_varint(&mut identity));
+        let labels = take_slice(&mut identity, label_length);
+        let wants = wants.unwrap_or(identity);
         let (want_count, want, wants) = match EncodedWants::new(wants) {
             EncodedWants::Plain { count, mut bytes } => (count as u64, take_want(&mut bytes), bytes),
             EncodedWants::Packed(_) => {
@@ -261,9 +269,7 @@ impl<'a> EntryWriter<'a> {
     ) {
         let cleared_loop = EncodedLoop::new(body);
         self.push_proposal_id(cleared_loop.proposal_id);
-        let solver = &mut &body[cleared_loop.proposal_id.len()..];
-        let solver_length = take_varint(solver);
-        self.text.extend_from_slice(take_slice(solver, solver_length));
+        self.text.extend_from_slice(cleared_loop.solver);
         for (leg, change) in cleared_loop.legs.iter().zip(&transaction.changes) {
             assert_eq!(leg.member_id.slot(), change.offer_id.slot(), "an offer is in the slot of its member");
             self.fields.push(leg.member_id.0);

@@ -20,8 +20,9 @@ use crate::keys::{Table, parse_key};
 /// About six days. Checkpoints depend on it.
 const PERIOD_MS: u64 = 1 << 29;
 
-/// The sums of one slot, each with its period, which ascend.
+/// The sums of one slot, each with its period, which ascend. The alignment keeps them in one cache line.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(align(32))]
 pub struct PeriodHashes(SmallVec<[(u64, u64); 1]>);
 
 impl PeriodHashes {

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use folkring_book::limits::MAX_LEG_COUNT;
+use folkring_book::varint::take_varint_if;
 use folkring_book::{
     Fill, Good, MemberId, Offer, OfferChange, OfferId, OfferState, OfferStatus, Receipt, Rejection,
     RequestId, RequestKey, Revision, Slot, Subject, UnixMillis,
@@ -32,7 +33,7 @@ pub use self::projection::Projection;
 pub use self::request::{LoggedRequest, RequestDigest};
 pub use self::slicing::{SliceIndex, append_slice, slice_batch, slice_batches};
 use crate::ClusterMap;
-use crate::codec::{decode_value, take_value, take_varint};
+use crate::codec::{decode_value, take_slice, take_varint};
 
 /// The state of the log after one entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -273,20 +274,27 @@ impl Change {
 pub struct EncodedLoop<'a> {
     /// An encoded `RequestId`.
     pub proposal_id: &'a [u8],
+    /// Without its length.
+    pub solver: &'a [u8],
     pub legs: SmallVec<[LoopLeg; MAX_LEG_COUNT]>,
 }
 
 impl<'a> EncodedLoop<'a> {
+    #[inline]
     pub fn new(body: &'a [u8]) -> Self {
+        const UUID_BYTES: u64 = 16;
         let rest = &mut &body[..];
-        take_value::<RequestId>(rest);
-        let proposal_id = &body[..body.len() - rest.len()];
-        let _solver: &[u8] = take_value(rest);
-        let legs = (0..take_varint(rest)).map(|_| LoopLeg {
-            member_id: MemberId(take_varint(rest)),
-            give_good: Good(take_varint(rest) as u32),
-        });
-        Self { proposal_id, legs: legs.collect() }
+        let is_uuid = take_varint(rest) == 0;
+        let id_length = if is_uuid { UUID_BYTES } else { take_varint(rest) };
+        take_slice(rest, id_length);
+        let (proposal_id, solver_length) = (&body[..body.len() - rest.len()], take_varint(rest));
+        let mut decoded =
+            Self { proposal_id, solver: take_slice(rest, solver_length), legs: SmallVec::new() };
+        for _ in 0..take_varint(rest) {
+            let (member_id, give_good) = (take_varint_if(rest, true), take_varint_if(rest, true));
+            decoded.legs.push(LoopLeg { member_id: MemberId(member_id), give_good: Good(give_good as u32) });
+        }
+        decoded
     }
 }
 

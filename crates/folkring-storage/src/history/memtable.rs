@@ -130,7 +130,8 @@ struct ChunkList {
 impl ChunkList {
     #[inline(always)]
     fn push_entry(&mut self, entry: &HistoryEntry<'_>) -> RowPosition {
-        let (number_count, text_word_count) = (HEADER_WORD_COUNT + entry.fields.len(), entry.text.len().div_ceil(8));
+        let (number_count, text_word_count) =
+            (HEADER_WORD_COUNT + entry.fields.len(), entry.text.len().div_ceil(8));
         if self.last.words.len() + number_count + text_word_count > CHUNK_WORD_COUNT {
             self.begin_chunk();
         }
