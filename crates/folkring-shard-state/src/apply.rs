@@ -14,7 +14,7 @@ use folkring_wire::map::SlotSet;
 use crate::state::ShardState;
 
 /// Transactions whose offers are prefetched together.
-const PREFETCH_GROUP_SIZE: usize = 16;
+const PREFETCH_GROUP_SIZE: usize = 32;
 /// About half a second of the busiest log.
 const RECENT_POSITION_COUNT: usize = 1_024;
 
@@ -91,8 +91,9 @@ impl ShardState {
         if reader.rest().is_empty() {
             return Ok(0);
         }
-        let slots = slots.unwrap_or(&self.metadata.slots.held).clone();
-        let mut buffer = Vec::with_capacity(512);
+        let slots = slots.unwrap_or(&self.metadata.slots.held);
+        let (mut buffer, mut offer_ids) =
+            (Vec::with_capacity(512), Vec::with_capacity(4 * PREFETCH_GROUP_SIZE));
         // A transaction has several hundred bytes, so each is decoded in place.
         let mut transactions = [(); PREFETCH_GROUP_SIZE].map(|()| Transaction::create_empty());
         let mut writer = EntryWriter::new(&mut self.history, &mut self.ledger.hashes, batch.log_time);
@@ -104,12 +105,21 @@ impl ShardState {
                 .map_while(|transaction| reader.overwrite_transaction(transaction))
                 .count();
             let group = &transactions[..decoded_count];
-            let changes = group.iter().flat_map(|transaction| &transaction.changes);
-            let offer_ids = changes.map(|change| change.offer_id);
-            self.offers.prefetch_offers(offer_ids.filter(|offer_id| slots.contains(offer_id.slot())));
+            offer_ids.clear();
+            for transaction in group {
+                for change in &transaction.changes {
+                    // Whether a leg is in this shard is unpredictable.
+                    offer_ids.push(change.offer_id);
+                    offer_ids
+                        .truncate(offer_ids.len() - usize::from(!slots.contains(change.offer_id.slot())));
+                }
+                transaction.request.inspect(|request| writer.prefetch_slot(request.slot));
+            }
+            offer_ids.iter().for_each(|offer_id| writer.prefetch_slot(offer_id.slot()));
+            self.offers.prefetch_offers(offer_ids.iter().copied());
             for transaction in group.iter().filter(|transaction| transaction.revision > after_revision) {
                 writer.revision = transaction.revision;
-                apply_changes(&mut self.offers, &mut writer, transaction, &slots, &mut buffer)?;
+                apply_changes(&mut self.offers, &mut writer, transaction, slots, &mut buffer)?;
                 let is_stored_here = transaction.request.is_some_and(|request| {
                     slots.contains(request.slot)
                         && (!writer.skips_data || writer.needs_id_index(request.time_s))
@@ -122,8 +132,9 @@ impl ShardState {
                     .first()
                     .filter(|_| matches!(transaction.detail, Detail::OwnerFill | Detail::Cancel { .. }));
                 let offer = change.and_then(|change| self.offers.get_offer(change.offer_id));
-                writer.insert_result(build_result_key(&key), key.time_s, transaction, offer);
-                self.loader.invalidate_key(build_result_key(&key));
+                let result_key = build_result_key(&key);
+                writer.insert_result(result_key, key.time_s, transaction, offer);
+                self.loader.invalidate_key(result_key);
                 self.added_permanent_id_count += u64::from(key.time_s.is_none());
             }
             transaction_count += group.len();
