@@ -87,7 +87,16 @@ fn dominant_owners_do_not_reduce_the_load() {
 
 #[test]
 fn shipped_workloads_are_valid() {
-    for name in ["folkring", "hot-herd", "faults", "fault-matrix", "wide-faults", "gray-faults", "overload"] {
+    for name in [
+        "folkring",
+        "hot-herd",
+        "mostly-clearing",
+        "faults",
+        "fault-matrix",
+        "wide-faults",
+        "gray-faults",
+        "overload",
+    ] {
         let path = format!("{}/../../benchmarks/workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"));
         assert_eq!(Workload::load(path.as_ref(), &[]).unwrap().name, name);
     }
