@@ -26,12 +26,22 @@ fn append_varint_word(buffer: &mut Vec<u8>, is_present: bool, value: u64, longes
     if longest_value >> 56 != 0 {
         return append_long_varint(buffer, is_present.then_some(value));
     }
-    let word = spread_bits(value);
-    let last_index = (spread_bits(longest_value) | 1).ilog2() as usize / 8;
-    let continuation_bits = CONTINUATION_BITS & ((1_u64 << (8 * last_index)) - 1);
-    let length = buffer.len() + select_unpredictable(is_present, last_index + 1, 0);
-    buffer.extend_from_slice(&(word | continuation_bits).to_le_bytes());
+    let (word, length) = build_padded_word(value, longest_value);
+    let length = buffer.len() + select_unpredictable(is_present, length, 0);
+    buffer.extend_from_slice(&word.to_le_bytes());
     buffer.truncate(length);
+}
+
+#[inline(always)]
+fn build_padded_word(value: u64, longest_value: u64) -> (u64, usize) {
+    let last_index = (spread_bits(longest_value) | 1).ilog2() as usize / 8;
+    (spread_bits(value) | CONTINUATION_BITS & ((1_u64 << (8 * last_index)) - 1), last_index + 1)
+}
+
+/// Returns the encoding of `value`, which has at most 56 bits, as a little-endian word, and its length.
+#[inline(always)]
+pub fn build_varint_word(value: u64) -> (u64, usize) {
+    build_padded_word(value, value)
 }
 
 /// Spreads 56 bits into groups of 28, 14 and then 7.

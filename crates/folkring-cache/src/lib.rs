@@ -3,6 +3,7 @@
 //! Every answer holds at the cache's revision, so the certifier treats it like a replica's. What the cache lacks is
 //! unknown, never missing. A [`LogFollower`] supplies it with the log. See `journal/proxy-cache.md`.
 
+mod changes;
 mod follower;
 mod ids;
 mod lookups;
@@ -19,17 +20,16 @@ use folkring_book::store::{decode_leg_terms, decode_terms};
 use folkring_book::{OfferId, RequestKey, Revision, SLOT_COUNT, Slot, UnixMillis};
 use folkring_role::Context;
 use folkring_role::context::MemoryAdvisor;
-use folkring_wire::batch::{
-    Change, CommittedBatch, Control, Detail, LoggedTerms, Position, Transaction, TransactionReader,
-};
+use folkring_wire::batch::{CommittedBatch, Control, Position, TransactionReader};
 use folkring_wire::validation::{Answer, Check};
 use folkring_wire::{ClusterMap, Settings};
 
+use self::changes::ChangeGroup;
 pub use self::follower::{LogFollower, rank_replicas_by_zone};
 use self::ids::{IdFilter, TimedId};
 pub use self::lookups::{CheckWriter, LookupCounts, take_answer};
 use self::offers::record::take_state;
-use self::offers::{Hint, LAST_LOOKUP_OFFSET, LAST_PROGRESS_OFFSET, OfferTable};
+use self::offers::{Hint, LAST_LOOKUP_OFFSET, OfferTable};
 pub use self::server::CacheServer;
 use self::warming::Warming;
 
@@ -67,9 +67,6 @@ pub struct Cache {
     time_marks: VecDeque<(Revision, UnixMillis, u64)>,
     warming: Warming,
 }
-
-/// The revision, the change, and whether it is a post or an edit.
-type LoggedChange = (Revision, Change, bool);
 
 impl Cache {
     /// Creates an empty cache of `slots` that continues after `position`.
@@ -142,49 +139,28 @@ impl Cache {
     /// must pass the same `batch`, which has every transaction that touches the cache's slots, with its id.
     pub fn apply_transactions(&mut self, batch: &CommittedBatch, max_count: usize) -> bool {
         assert!(self.can_apply_batch(batch), "{:?} does not continue {:?}", batch.position, self.position);
-        let (mut group, mut terms) =
-            (Vec::with_capacity(PREFETCH_GROUP_SIZE), Vec::with_capacity(PREFETCH_GROUP_SIZE));
-        let mut ids = Vec::with_capacity(max_count.min(batch.transactions.len() / 32));
-        let (mut reader, mut transaction) =
-            (TransactionReader::new(&batch.transactions), Transaction::create_empty());
+        let (mut reader, mut applied_revision) =
+            (TransactionReader::new(&batch.transactions), self.revision());
         if let Some(partial) = self.partial_batch.take() {
             assert_eq!(partial.position, batch.position, "a partly applied batch must be completed");
             reader =
                 reader.resume_after(partial.applied_revision, &batch.transactions[partial.applied_bytes..]);
         }
-        for _ in 0..max_count.max(1) {
-            if reader.overwrite_transaction(&mut transaction).is_none() {
-                break;
+        let (mut group, mut remaining_count) = (ChangeGroup::new(self), max_count.max(1));
+        while remaining_count > 0 && !reader.rest().is_empty() {
+            while remaining_count > 0
+                && !group.is_full()
+                && let Some((revision, lacks_request)) = reader.visit_changes(&mut group)
+            {
+                assert!(!lacks_request, "revision {} lacks its id", { revision });
+                (applied_revision, remaining_count) = (revision, remaining_count - 1);
             }
-            if let Some(request) = &transaction.request {
-                ids.extend(TimedId::from_request(request).filter(|_| self.slots.contains(&request.slot)));
-            } else {
-                let revision = transaction.revision;
-                assert!(
-                    matches!(transaction.detail, Detail::CloseOffers),
-                    "revision {revision} lacks its id"
-                );
-            }
-            let has_terms = matches!(transaction.detail, Detail::Terms(_));
-            for change in &transaction.changes {
-                if !self.slots.contains(&change.offer_id.slot()) {
-                    continue;
-                }
-                if let Detail::Terms(new_terms) = &transaction.detail {
-                    terms.push(*new_terms);
-                }
-                group.push((transaction.revision, *change, has_terms));
-                if group.len() == PREFETCH_GROUP_SIZE {
-                    self.apply_group(&mut group, &mut terms);
-                }
-            }
+            group.apply_changes();
         }
-        self.apply_group(&mut group, &mut terms);
-        ids.chunks(PREFETCH_GROUP_SIZE).for_each(|ids| self.ids.insert_ids(ids));
         if !reader.rest().is_empty() {
             self.partial_batch = Some(PartialBatch {
                 position: batch.position,
-                applied_revision: transaction.revision,
+                applied_revision,
                 applied_bytes: batch.transactions.len() - reader.rest().len(),
             });
             return false;
@@ -196,35 +172,6 @@ impl Cache {
         self.position = batch.position;
         self.warming.record_position(batch.position);
         true
-    }
-
-    /// `terms` has those of each post and edit in `group`.
-    fn apply_group(&mut self, group: &mut Vec<LoggedChange>, terms: &mut Vec<LoggedTerms>) {
-        let hints = self
-            .offers
-            .locate_offers(group.iter().map(|(_, change, _)| change.offer_id), LAST_PROGRESS_OFFSET);
-        self.warming.record_changes(group);
-        let mut remaining_terms = terms.iter();
-        for ((revision, change, has_terms), hint) in group.iter().zip(hints.iter()) {
-            if *has_terms {
-                let terms = remaining_terms.next().expect("a post or an edit has one change");
-                let state = terms.build_state(*revision, change);
-                match change.offer_id.post_revision() == *revision {
-                    true => self.offers.insert_post(change.offer_id, &state, &[terms.identity, terms.wants]),
-                    false => self.offers.insert_offer(
-                        change.offer_id,
-                        hint,
-                        &state,
-                        &[terms.identity, terms.wants],
-                    ),
-                }
-            } else {
-                self.offers.apply_progress(*revision, change, hint);
-            }
-        }
-        self.offers.maintain_table(group.len());
-        group.clear();
-        terms.clear();
     }
 
     /// `log_time` is that of the transactions after `position`.

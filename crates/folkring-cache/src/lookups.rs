@@ -300,7 +300,7 @@ mod tests {
                 true => encode_value(&(identity, Vec::from_iter(wants))),
                 false => encode_value(&(identity, Wants::from_iter(wants))),
             };
-            cache.offers.insert_offer(offer_id, Hint::NONE, &state, &[&terms]);
+            cache.offers.insert_offer(offer_id, Hint::NONE, &state, &terms);
         }
         let time_s = random.random_bool(0.9).then(|| draw_value(random, 48));
         let low = time_s.map_or(0, |_| draw_value(random, 32));

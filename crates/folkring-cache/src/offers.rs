@@ -16,10 +16,10 @@ use std::hint::select_unpredictable;
 use bytes::BytesMut;
 use folkring_book::{OfferId, OfferState, OfferStatus, Revision};
 use folkring_role::context::MemoryAdvisor;
-use folkring_wire::batch::Change;
 use smallvec::SmallVec;
 
 use self::index::Index;
+use self::record::EncodedState;
 use self::rows::{MAX_ROW_MEMORY_BYTES, RowId, Rows};
 use crate::PREFETCH_GROUP_SIZE;
 
@@ -50,6 +50,16 @@ fn allocate_memory(capacity: usize, advisor: Option<MemoryAdvisor>) -> BytesMut 
         advise_memory(aligned.spare_capacity_mut());
     }
     aligned
+}
+
+/// The fields of a change that a fill, a cancel or an expiry can set, and the version that it replaces.
+#[derive(Clone, Copy)]
+pub(super) struct Progress {
+    pub offer_id: OfferId,
+    pub version: Revision,
+    pub previous_version: Revision,
+    pub filled_quantity: u64,
+    pub status: OfferStatus,
 }
 
 /// The probable rows of a group of offers.
@@ -160,18 +170,27 @@ impl OfferTable {
         Some((&row[record::STATE_OFFSET..], record::read_status(row) == OfferStatus::Open))
     }
 
-    /// Adds or replaces the offer. The concatenation of `terms` is the encoded identity and wants. An offer that can never
-    /// fit is only removed.
+    /// Adds or replaces the offer. `terms` is the encoded identity and wants. An offer that can never fit is only removed.
     #[inline]
-    pub fn insert_offer(&mut self, offer_id: OfferId, hint: Hint, state: &OfferState, terms: &[&[u8]]) {
+    pub fn insert_offer(&mut self, offer_id: OfferId, hint: Hint, state: &OfferState, terms: &[u8]) {
         let previous_row = self.find_row(offer_id, hint);
         self.store_offer(offer_id, previous_row, state, terms);
+        self.index_posts();
     }
 
-    /// Like [`Self::insert_offer`], for an offer that the table cannot have yet.
-    #[inline]
-    pub fn insert_post(&mut self, offer_id: OfferId, state: &OfferState, terms: &[&[u8]]) {
+    /// Like [`Self::insert_offer`], for an offer that the table cannot have yet. Only further posts may precede the next
+    /// call of [`Self::index_posts`].
+    #[inline(always)]
+    pub fn insert_post(&mut self, offer_id: OfferId, state: &OfferState, terms: &[u8]) {
         self.store_offer(offer_id, None, state, terms);
+    }
+
+    /// The posts enter the index together, so that their cache misses overlap.
+    #[inline(always)]
+    pub fn index_posts(&mut self) {
+        if self.index.has_pending_rows() {
+            self.index.insert_pending_rows();
+        }
     }
 
     #[inline(always)]
@@ -180,46 +199,48 @@ impl OfferTable {
         offer_id: OfferId,
         previous_row: Option<RowId>,
         state: &OfferState,
-        terms: &[&[u8]],
+        terms: &[u8],
     ) {
-        let hash = hash_offer_id(offer_id);
-        record::encode_state(&mut self.buffer, hash, offer_id.post_revision(), state);
-        let byte_count = self.buffer.len() + terms.iter().map(|part| part.len()).sum::<usize>();
+        let (hash, mut buffer) = (hash_offer_id(offer_id), std::mem::take(&mut self.buffer));
+        let encoded = EncodedState::new(hash, offer_id.post_revision(), state, &mut buffer);
+        let byte_count = encoded.count_row_bytes(terms);
         let row = match previous_row {
-            Some(row) if self.rows.has_size_for(row, byte_count) => row,
+            Some(row) if self.rows.has_size_for(row, byte_count) => Some(row),
             _ => {
                 previous_row.inspect(|&row| _ = self.remove_row(hash, row));
-                let Some(row) = self.allocate_row(byte_count) else { return };
-                self.index.insert_row(hash, row);
-                row
+                self.allocate_row(byte_count).inspect(|&row| self.index.add_pending_row(hash, row))
             }
         };
-        let mut rest = self.rows.write_row(row);
-        for part in [&self.buffer[..]].iter().chain(terms) {
-            rest.split_off_mut(..part.len()).expect("the row has byte_count").copy_from_slice(part);
+        if let Some(row) = row {
+            encoded.write_row(self.rows.write_row(row), terms);
+            self.record_status(row, state.status);
         }
-        self.record_status(row, state.status);
+        self.buffer = buffer;
     }
 
-    /// Applies a fill, a cancel or an expiry. Does nothing if the offer is absent.
+    /// Does nothing if the offer is absent.
     #[inline(always)]
-    pub fn apply_progress(&mut self, revision: Revision, change: &Change, hint: Hint) {
+    pub fn apply_progress(&mut self, change: &Progress, hint: Hint) {
         let Some(row) = self.find_row(change.offer_id, hint) else { return };
-        if record::write_progress(self.rows.write_row(row), revision, change) {
+        if record::write_progress(self.rows.write_row(row), change) {
             self.record_status(row, change.status);
         } else {
-            self.widen_row(row, revision, change);
+            self.widen_row(row, change);
         }
     }
 
     #[cold]
-    fn widen_row(&mut self, row: RowId, version: Revision, change: &Change) {
+    fn widen_row(&mut self, row: RowId, change: &Progress) {
+        let &Progress { offer_id, version, filled_quantity, status, .. } = change;
         let bytes = self.rows.read_row(row)[..self.rows.get_row_bytes(row)].to_vec();
         let mut terms = &bytes[record::STATE_OFFSET..];
-        let state = record::take_state(&mut terms, change.offer_id.post_revision());
-        let state =
-            OfferState { version, filled_quantity: change.filled_quantity, status: change.status, ..state };
-        self.insert_offer(change.offer_id, Hint::NONE, &state, &[terms]);
+        let state = record::take_state(&mut terms, offer_id.post_revision());
+        self.insert_offer(
+            offer_id,
+            Hint::NONE,
+            &OfferState { version, filled_quantity, status, ..state },
+            terms,
+        );
     }
 
     #[inline(always)]
@@ -267,6 +288,7 @@ impl OfferTable {
     }
 
     fn evict_page(&mut self, page_index: usize) {
+        self.index_posts();
         self.released_page_count += 1;
         let rows = self.rows.release_page(page_index);
         let rows = Vec::from_iter(rows.map(|row| (record::read_hash(self.rows.read_row(row)), row)));

@@ -1,7 +1,7 @@
 use folkring_book::*;
 use folkring_role::Action;
 use folkring_test_support::build_context;
-use folkring_wire::batch::{LogGeneration, RequestDigest, TransactionWriter};
+use folkring_wire::batch::{Change, Detail, LogGeneration, LoggedTerms, RequestDigest, TransactionWriter};
 use folkring_wire::codec::encode_value;
 use folkring_wire::map::{LogSource, RelayTier};
 use folkring_wire::stream::{PublisherMessage, SubscriberMessage};

@@ -10,21 +10,21 @@ use std::ops::Range;
 
 use folkring_book::{OfferId, Revision, Slot, UnixMillis};
 use folkring_wire::ClusterMap;
-use folkring_wire::batch::{Change, Position, RecentPositions};
+use folkring_wire::batch::{Position, RecentPositions};
 use folkring_wire::codec::decode_values;
 use folkring_wire::validation::{CachePage, PageCursor, PageOffer};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Cache, LoggedChange, PREFETCH_GROUP_SIZE};
-use crate::offers::Hint;
+use super::{Cache, PREFETCH_GROUP_SIZE};
+use crate::offers::{Hint, Progress};
 
 /// What the cache has applied since a page was requested.
 struct PendingPage {
     cursor: PageCursor,
     positions: RecentPositions,
-    /// The last change of each offer with its revision, and the revision of its last post or edit, or 0.
-    changes: FxHashMap<OfferId, (Revision, Change, Revision)>,
+    /// The last change of each offer, and the revision of its last post or edit, or 0.
+    changes: FxHashMap<OfferId, (Progress, Revision)>,
 }
 
 pub(super) struct Warming {
@@ -52,15 +52,22 @@ impl Warming {
         }
     }
 
-    pub fn record_changes(&mut self, changes: &[LoggedChange]) {
-        for pending in &mut self.pending {
-            let slots = pending.cursor.first_id.slot()..pending.cursor.end_slot;
-            for &(revision, change, has_terms) in
-                changes.iter().filter(|logged| slots.contains(&logged.1.offer_id.slot()))
-            {
-                let last = pending.changes.entry(change.offer_id).or_insert((revision, change, Revision(0)));
-                *last = (revision, change, if has_terms { revision } else { last.2 });
-            }
+    /// Each change comes with whether it is a post or an edit.
+    #[inline(always)]
+    pub fn record_changes(&mut self, changes: &[(Progress, bool)]) {
+        self.pending.iter_mut().for_each(|pending| pending.record_changes(changes));
+    }
+}
+
+impl PendingPage {
+    #[inline(never)]
+    fn record_changes(&mut self, changes: &[(Progress, bool)]) {
+        let slots = self.cursor.first_id.slot()..self.cursor.end_slot;
+        for &(change, has_terms) in
+            changes.iter().filter(|(change, _)| slots.contains(&change.offer_id.slot()))
+        {
+            let last = self.changes.entry(change.offer_id).or_insert((change, Revision(0)));
+            *last = (change, if has_terms { change.version } else { last.1 });
         }
     }
 }
@@ -124,13 +131,13 @@ impl Cache {
                 match pending.changes.get(&offer_id) {
                     // The cache has had the newer terms, even if it has evicted them.
                     Some(&(.., terms_version)) if terms_version > state.terms_version => continue,
-                    Some((revision, change, _)) => {
+                    Some((change, _)) => {
                         (state.version, state.filled_quantity, state.status) =
-                            (*revision, change.filled_quantity, change.status)
+                            (change.version, change.filled_quantity, change.status)
                     }
                     None => {}
                 }
-                self.offers.insert_offer(offer_id, Hint::NONE, &state, &[terms]);
+                self.offers.insert_offer(offer_id, Hint::NONE, &state, terms);
             }
         }
         self.ids.add_earlier_ids(page, &self.slots);

@@ -11,6 +11,7 @@ mod slicing;
 pub(crate) mod tag;
 #[cfg(test)]
 pub(crate) mod tests;
+mod visitor;
 
 use std::sync::Arc;
 
@@ -32,6 +33,7 @@ pub use self::positions::RecentPositions;
 pub use self::projection::Projection;
 pub use self::request::{LoggedRequest, RequestDigest};
 pub use self::slicing::{SliceIndex, append_slice, slice_batch, slice_batches};
+pub use self::visitor::ChangeVisitor;
 use crate::ClusterMap;
 use crate::codec::{decode_value, take_slice, take_varint};
 

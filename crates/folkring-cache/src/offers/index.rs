@@ -9,8 +9,8 @@ use std::hint::select_unpredictable;
 use bytes::BytesMut;
 use folkring_book::store::prefetch_address;
 use folkring_role::context::MemoryAdvisor;
-
 use smallvec::SmallVec;
+use wide::u8x16;
 
 use super::rows::{RowId, Rows};
 use super::{CACHE_LINE_BYTES, allocate_memory, record};
@@ -56,15 +56,8 @@ fn list_entries(bucket: &Bucket, mut mask: u16) -> impl Iterator<Item = (usize, 
 /// The mask of the used entries that have the tag of `hash`.
 #[inline(always)]
 fn match_tag(bucket: &Bucket, hash: u64) -> u16 {
-    const LOW_BITS: u64 = u64::from_le_bytes([0x7f; 8]);
-    let match_word = |index: usize| {
-        let differences =
-            u64::from_le_bytes(bucket.as_chunks().0[index]) ^ u64::from_le_bytes([hash as u8; 8]);
-        let high_bits = !(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS);
-        // The product collects the high bit of each byte in the top byte.
-        (high_bits.wrapping_mul(0x0002_0408_1020_4081) >> 56) as u16
-    };
-    (match_word(0) | match_word(1) << 8) & read_field(bucket, MASK_OFFSET)
+    let tags = u8x16::from_array(bucket.as_chunks().0[0]);
+    tags.simd_eq(u8x16::splat(hash as u8)).to_bitmask() as u16 & read_field(bucket, MASK_OFFSET)
 }
 
 #[derive(Default)]
@@ -111,19 +104,25 @@ impl Table {
         None
     }
 
+    /// Returns false if the bucket is full.
+    #[inline(always)]
+    fn try_insert_entry(&mut self, bucket_index: usize, hash: u64, row: RowId) -> bool {
+        let bucket = self.get_bucket_mut(bucket_index);
+        let entry_index = read_field(bucket, MASK_OFFSET).trailing_ones() as usize;
+        if entry_index < ENTRY_COUNT {
+            bucket[entry_index] = hash as u8;
+            bucket[ROWS_OFFSET..].as_chunks_mut().0[entry_index] = row.0.to_le_bytes();
+            update_field(bucket, MASK_OFFSET, |mask| mask | 1 << entry_index);
+        }
+        entry_index < ENTRY_COUNT
+    }
+
     /// The table must not be full.
     #[inline]
     fn insert_entry(&mut self, hash: u64, row: RowId) {
         let mut bucket_index = self.compute_home_index(hash);
-        loop {
-            let bucket = self.get_bucket_mut(bucket_index);
-            let entry_index = read_field(bucket, MASK_OFFSET).trailing_ones() as usize;
-            if entry_index < ENTRY_COUNT {
-                bucket[entry_index] = hash as u8;
-                bucket[ROWS_OFFSET..].as_chunks_mut().0[entry_index] = row.0.to_le_bytes();
-                return update_field(bucket, MASK_OFFSET, |mask| mask | 1 << entry_index);
-            }
-            update_field(bucket, OVERFLOW_OFFSET, |count| count.saturating_add(1));
+        while !self.try_insert_entry(bucket_index, hash, row) {
+            update_field(self.get_bucket_mut(bucket_index), OVERFLOW_OFFSET, |count| count.saturating_add(1));
             bucket_index = self.compute_next_index(bucket_index);
         }
     }
@@ -166,6 +165,8 @@ pub(super) struct Index {
     /// Its buckets before `moved_count` are empty, but keep their overflow counts.
     previous_table: Option<Table>,
     moved_count: usize,
+    /// The hashes and rows that no table has yet. `entry_count` includes them.
+    pending_rows: Vec<(u64, RowId)>,
     pub(super) entry_count: usize,
 }
 
@@ -226,11 +227,36 @@ impl Index {
         }
     }
 
-    /// Call [`Self::reserve_entry`] first.
-    #[inline]
-    pub(super) fn insert_row(&mut self, hash: u64, row: RowId) {
-        self.table.insert_entry(hash, row);
+    /// Call [`Self::reserve_entry`] before, and [`Self::insert_pending_rows`] before any lookup or removal.
+    #[inline(always)]
+    pub(super) fn add_pending_row(&mut self, hash: u64, row: RowId) {
+        self.pending_rows.push((hash, row));
         self.entry_count += 1;
+    }
+
+    #[inline(always)]
+    pub(super) fn has_pending_rows(&self) -> bool {
+        !self.pending_rows.is_empty()
+    }
+
+    pub(super) fn insert_pending_rows(&mut self) {
+        let table = &mut self.table;
+        let mut indexes = SmallVec::<[u32; PREFETCH_GROUP_SIZE]>::new();
+        for &(hash, _) in &self.pending_rows {
+            prefetch_address(table.buckets().as_ptr().wrapping_add(table.compute_home_index(hash)));
+        }
+        // An entry whose bucket is full waits until the next one has been prefetched.
+        for (index, &(hash, row)) in self.pending_rows.iter().enumerate() {
+            let home_index = table.compute_home_index(hash);
+            if !table.try_insert_entry(home_index, hash, row) {
+                prefetch_address(&table.buckets()[table.compute_next_index(home_index)]);
+                indexes.push(index as u32);
+            }
+        }
+        for (hash, row) in indexes.iter().map(|&index| self.pending_rows[index as usize]) {
+            table.insert_entry(hash, row);
+        }
+        self.pending_rows.clear();
     }
 
     /// Returns whether the index had `row`. The tag of `hash` may be wrong.
@@ -243,7 +269,7 @@ impl Index {
     }
 
     /// Returns false if another entry needs more than the index's share of `max_bytes`, which is for it and the rows.
-    #[inline]
+    #[inline(always)]
     pub(super) fn reserve_entry(
         &mut self,
         rows: &Rows,

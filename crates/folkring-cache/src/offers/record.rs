@@ -9,10 +9,11 @@
 //! | Varints | With `IS_EDITED`, `terms_version` less the post's revision; `quantity`; with `HAS_CONSTRAINTS`, those |
 //! | The rest | The encoded identity and wants |
 
-use folkring_book::varint::{append_varint_if, take_varint_if};
+use folkring_book::varint::{append_varint_if, build_varint_word, take_varint_if};
 use folkring_book::{OfferState, OfferStatus, Revision, append_constraints};
-use folkring_wire::batch::Change;
 use folkring_wire::codec::take_constraints;
+
+use super::Progress;
 
 const STATUS_MASK: u8 = 3;
 const HAS_LONG_AGE: u8 = 4;
@@ -110,34 +111,74 @@ pub fn skip_varints_if(bytes: &mut &[u8], has_second: bool) {
     }
 }
 
-/// Replaces the contents of `buffer` with the part of a row that precedes the identity.
-#[inline(always)]
-pub(super) fn encode_state(buffer: &mut Vec<u8>, hash: u64, post_revision: Revision, state: &OfferState) {
-    let [age, terms_age] = [state.version, state.terms_version].map(|version| version.0 - post_revision.0);
-    let has_constraints = state.lot_size | state.minimum_fill != 0 || state.expires_at.is_some();
-    let flags = state.status as u8
-        | (u8::from(age > u32::MAX.into()) * HAS_LONG_AGE)
-        | (u8::from(terms_age > 0) * IS_EDITED)
-        | (u8::from(has_constraints) * HAS_CONSTRAINTS)
-        | ((state.quantity | state.filled_quantity | 1).ilog2() as u8 / 8) << FILL_LENGTH_SHIFT;
-    let (age_length, fill_length) = get_lengths(flags);
-    buffer.clear();
-    for (value, length) in
-        [(hash >> 8 | u64::from(flags) << 56, 8), (age, age_length), (state.filled_quantity, fill_length)]
-    {
-        buffer.extend_from_slice(&value.to_le_bytes());
-        buffer.truncate(buffer.len() - (8 - length));
+/// The part of a row that precedes the identity, as words of which only the first bytes count.
+pub(super) struct EncodedState<'a> {
+    words: [(u64, usize); 5],
+    /// The constraints, and before them the varints if one exceeds a word.
+    suffix: &'a [u8],
+}
+
+impl<'a> EncodedState<'a> {
+    /// `buffer` is scratch space.
+    #[inline(always)]
+    pub fn new(hash: u64, post_revision: Revision, state: &OfferState, buffer: &'a mut Vec<u8>) -> Self {
+        let [age, terms_age] =
+            [state.version, state.terms_version].map(|version| version.0 - post_revision.0);
+        let has_constraints = state.lot_size | state.minimum_fill != 0 || state.expires_at.is_some();
+        let flags = state.status as u8
+            | (u8::from(age > u32::MAX.into()) * HAS_LONG_AGE)
+            | (u8::from(terms_age > 0) * IS_EDITED)
+            | (u8::from(has_constraints) * HAS_CONSTRAINTS)
+            | ((state.quantity | state.filled_quantity | 1).ilog2() as u8 / 8) << FILL_LENGTH_SHIFT;
+        let (age_length, fill_length) = get_lengths(flags);
+        buffer.clear();
+        let mut varints = [
+            if terms_age > 0 { build_varint_word(terms_age) } else { (0, 0) },
+            build_varint_word(state.quantity),
+        ];
+        if (terms_age | state.quantity) >> 56 != 0 {
+            varints = [(0, 0); 2];
+            append_varint_if(buffer, terms_age > 0, terms_age);
+            append_varint_if(buffer, true, state.quantity);
+        }
+        if has_constraints {
+            append_constraints(buffer, state.lot_size, state.minimum_fill, state.expires_at);
+        }
+        let first_word = hash >> 8 | u64::from(flags) << 56;
+        let words = [
+            (first_word, 8),
+            (age, age_length),
+            (state.filled_quantity, fill_length),
+            varints[0],
+            varints[1],
+        ];
+        Self { words, suffix: buffer }
     }
-    append_varint_if(buffer, terms_age > 0, terms_age);
-    append_varint_if(buffer, true, state.quantity);
-    if has_constraints {
-        append_constraints(buffer, state.lot_size, state.minimum_fill, state.expires_at);
+
+    /// The bytes that [`Self::write_row`] overwrites. They include all of the last word.
+    #[inline(always)]
+    pub fn count_row_bytes(&self, terms: &[u8]) -> usize {
+        let last_offset: usize = self.words[..4].iter().map(|word| word.1).sum();
+        last_offset + (self.words[4].1 + self.suffix.len() + terms.len()).max(8)
+    }
+
+    #[inline(always)]
+    pub fn write_row(&self, row: &mut [u8], terms: &[u8]) {
+        let mut offset = 0;
+        for (word, length) in self.words {
+            row[offset..offset + 8].copy_from_slice(&word.to_le_bytes());
+            offset += length;
+        }
+        if !self.suffix.is_empty() {
+            row[offset..][..self.suffix.len()].copy_from_slice(self.suffix);
+        }
+        row[offset + self.suffix.len()..][..terms.len()].copy_from_slice(terms);
     }
 }
 
 /// Applies a fill, a cancel or an expiry in place, or returns false if a value exceeds its field.
 #[inline(always)]
-pub(super) fn write_progress(row: &mut [u8], revision: Revision, change: &Change) -> bool {
+pub(super) fn write_progress(row: &mut [u8], change: &Progress) -> bool {
     let row: &mut [u8; MIN_ROW_BYTES] = row.first_chunk_mut().expect("a row has MIN_ROW_BYTES");
     let ((age_length, fill_length), offer_id) = (get_lengths(row[STATE_OFFSET]), change.offer_id);
     let (age_mask, fill_mask) = (build_mask(age_length), build_mask(fill_length));
@@ -146,7 +187,7 @@ pub(super) fn write_progress(row: &mut [u8], revision: Revision, change: &Change
         offer_id.post_revision().0 + (age_word & age_mask) == change.previous_version.0,
         "the cache missed a change of offer {offer_id}"
     );
-    let age = revision.0 - offer_id.post_revision().0;
+    let age = change.version.0 - offer_id.post_revision().0;
     if age & !age_mask | change.filled_quantity & !fill_mask != 0 {
         return false;
     }

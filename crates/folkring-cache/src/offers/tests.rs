@@ -25,7 +25,7 @@ fn uses_nine_tenths_of_its_budget_before_it_evicts() {
         offer_count += 1;
         let version = Revision(BASE_REVISION.0 + offer_count);
         let state = OfferState { version, terms_version: version, ..Default::default() };
-        table.insert_offer(OfferId::new(version, Slot(0)), Hint::NONE, &state, &[&[0; 78]]);
+        table.insert_offer(OfferId::new(version, Slot(0)), Hint::NONE, &state, &[0; 78]);
     }
     // A row and its index entry take about 100 bytes.
     assert!(offer_count as usize * 100 > max_bytes * 9 / 10, "offer_count is {offer_count}");
@@ -68,20 +68,15 @@ fn returns_the_last_write_or_nothing_and_stays_within_its_budget() {
                     ..Default::default()
                 };
                 let terms = vec![step as u8; random.random_range(1..200)];
-                table.insert_offer(offer_id, hint, &state, &[&terms]);
+                table.insert_offer(offer_id, hint, &state, &terms);
                 expected.insert(offer_id, (state, terms));
             } else if expected.get(&offer_id).is_none_or(|(state, _)| state.is_open()) {
-                let OfferState { version: previous_version, quantity, .. } =
-                    expected.get(&offer_id).map(|offer| offer.0).unwrap_or_default();
-                let change = Change {
-                    offer_id,
-                    previous_version,
-                    quantity,
-                    filled_quantity,
-                    fill_quantity: 0,
-                    status,
-                };
-                table.apply_progress(version, &change, hint);
+                let previous_version =
+                    expected.get(&offer_id).map(|offer| offer.0.version).unwrap_or_default();
+                table.apply_progress(
+                    &Progress { offer_id, version, previous_version, filled_quantity, status },
+                    hint,
+                );
                 expected.entry(offer_id).and_modify(|(state, _)| update(state));
             }
             let offer_id = offer_ids[random.random_range(0..offer_ids.len())];
@@ -108,15 +103,17 @@ fn insert_post(table: &mut OfferTable, number: u64, terms_bytes: usize) -> Offer
     let version = Revision(BASE_REVISION.0 + number);
     let offer_id = OfferId::new(version, Slot::from_hash(number * 977));
     let state = OfferState { version, terms_version: version, quantity: 9, ..Default::default() };
-    table.insert_post(offer_id, &state, &[&vec![number as u8; terms_bytes]]);
+    table.insert_post(offer_id, &state, &vec![number as u8; terms_bytes]);
+    table.index_posts();
     offer_id
 }
 
 fn cancel_offer(table: &mut OfferTable, offer_id: OfferId, revision: Revision) {
     let (previous_version, status) = (offer_id.post_revision(), OfferStatus::Cancelled);
-    let change =
-        Change { offer_id, previous_version, quantity: 9, filled_quantity: 0, fill_quantity: 0, status };
-    table.apply_progress(revision, &change, Hint::NONE);
+    table.apply_progress(
+        &Progress { offer_id, version: revision, previous_version, filled_quantity: 0, status },
+        Hint::NONE,
+    );
 }
 
 #[test]
@@ -170,4 +167,30 @@ fn hint_from_before_an_eviction_is_not_used() {
     assert!(table.get_offer(offer_id, hint).is_some());
     table.evict_page(0);
     assert!(table.get_offer(offer_id, hint).is_none());
+}
+
+/// A post that the index lacked during the eviction of its page would later name a row of another size.
+#[test]
+fn posts_that_wait_for_the_index_survive_growth_and_evictions() {
+    let (mut table, mut offer_ids) = (OfferTable::new(20_000), Vec::new());
+    for number in 0..20_000 {
+        let version = Revision(BASE_REVISION.0 + number);
+        let state = OfferState { version, terms_version: version, ..Default::default() };
+        offer_ids.push(OfferId::new(version, Slot(0)));
+        table.insert_post(offer_ids[number as usize], &state, &vec![number as u8; 1 + number as usize % 90]);
+        if number % 250 == 249 {
+            table.index_posts();
+            let offers = (0..)
+                .zip(&offer_ids)
+                .filter_map(|(number, &offer_id)| Some((number, read_offer(&table, offer_id)?)));
+            let checked_offers = offers.inspect(|&(number, (state, terms))| {
+                assert_eq!(
+                    (state.version.0, terms[number % 90]),
+                    (BASE_REVISION.0 + number as u64, number as u8)
+                );
+            });
+            assert_eq!(checked_offers.count(), table.count_offers());
+        }
+    }
+    assert!(table.eviction_count > 0 && table.count_offers() > 100, "{}", table.count_offers());
 }

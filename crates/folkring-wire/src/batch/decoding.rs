@@ -31,6 +31,19 @@ pub(super) struct RecordPrefix<'a> {
     pub fields: &'a [u8],
 }
 
+impl RecordPrefix<'_> {
+    /// Leaves only the changes in `slot_words`, and `fields` at the first of them.
+    #[inline(always)]
+    pub fn take_request(&mut self) -> Option<LoggedRequest> {
+        if self.tag & REQUEST_FLAGS_MASK == 0 {
+            return None;
+        }
+        let slot = parse_slot(self.slot_words[0]);
+        self.slot_words = &self.slot_words[usize::from(self.tag & HAS_SLOT_COUNT != 0)..];
+        Some(LoggedRequest::take_from(&mut self.fields, self.tag, slot, self.record.base_time_s))
+    }
+}
+
 impl<'a> TransactionReader<'a> {
     #[inline]
     pub fn new(mut rest: &'a [u8]) -> Self {
@@ -84,14 +97,10 @@ impl<'a> TransactionReader<'a> {
 
     #[inline(always)]
     pub fn overwrite_transaction(&mut self, transaction: &mut Transaction<'a>) -> Option<Record<'a>> {
-        let RecordPrefix { record, tag, mut slot_words, mut fields } = self.take_prefix()?;
+        let mut prefix = self.take_prefix()?;
+        (transaction.revision, transaction.request) = (prefix.record.revision, prefix.take_request());
+        let RecordPrefix { record, tag, slot_words, mut fields } = prefix;
         let (fields, kind) = (&mut fields, tag & KIND_MASK);
-        (transaction.revision, transaction.request) = (record.revision, None);
-        if tag & REQUEST_FLAGS_MASK != 0 {
-            let slot = parse_slot(slot_words[0]);
-            transaction.request = Some(LoggedRequest::take_from(fields, tag, slot, self.base_time_s));
-            slot_words = &slot_words[usize::from(tag & HAS_SLOT_COUNT != 0)..];
-        }
         transaction.changes.clear();
         for &word in slot_words {
             transaction.changes.push(take_change(fields, kind, record.revision, word));
@@ -158,7 +167,7 @@ fn parse_slot(word: [u8; 2]) -> Slot {
 }
 
 #[inline(always)]
-fn take_change(bytes: &mut &[u8], kind: u8, revision: Revision, word: [u8; 2]) -> Change {
+pub(super) fn take_change(bytes: &mut &[u8], kind: u8, revision: Revision, word: [u8; 2]) -> Change {
     let (slot, word) = (parse_slot(word), u16::from_le_bytes(word));
     let status = OfferStatus::ALL[usize::from(word >> STATUS_SHIFT) % OfferStatus::ALL.len()];
     let (mut age, mut previous_version, mut fill_quantity) = (0, Revision(0), 0);
@@ -176,16 +185,20 @@ fn take_change(bytes: &mut &[u8], kind: u8, revision: Revision, word: [u8; 2]) -
     Change { offer_id, previous_version, quantity, filled_quantity, fill_quantity, status }
 }
 
+/// Also returns the concatenation of the identity and the wants.
+#[inline(always)]
+pub(super) fn decode_terms(mut bytes: &[u8]) -> (LoggedTerms<'_>, &[u8]) {
+    let length_and_flag = take_varint(&mut bytes);
+    let (lot_size, minimum_fill, expires_at) =
+        if length_and_flag & 1 == 0 { (0, 0, None) } else { take_constraints(&mut bytes) };
+    let (identity, wants) = bytes.split_at((length_and_flag >> 1) as usize);
+    (LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants }, bytes)
+}
+
 #[inline(always)]
 fn decode_detail<'a>(mut bytes: &'a [u8], kind: u8, changes: &[Change]) -> Detail<'a> {
     match kind {
-        POST | EDIT => {
-            let length_and_flag = take_varint(&mut bytes);
-            let (lot_size, minimum_fill, expires_at) =
-                if length_and_flag & 1 == 0 { (0, 0, None) } else { take_constraints(&mut bytes) };
-            let identity = take_slice(&mut bytes, length_and_flag >> 1);
-            Detail::Terms(LoggedTerms { lot_size, minimum_fill, expires_at, identity, wants: bytes })
-        }
+        POST | EDIT => Detail::Terms(decode_terms(bytes).0),
         LOOP => Detail::Loop { body: bytes },
         OWNER_FILL => Detail::OwnerFill,
         CANCEL => {

@@ -142,6 +142,67 @@ fn transactions_round_trip_in_a_batch_and_alone() {
     });
 }
 
+#[derive(Debug, Default, PartialEq)]
+struct VisitedFields<'a> {
+    request: Option<(LoggedRequest, bool)>,
+    changes: Vec<(Revision, Change, Option<LoggedTerms<'a>>)>,
+}
+
+impl<'a> ChangeVisitor<'a> for VisitedFields<'a> {
+    fn visit_request(&mut self, request: &LoggedRequest, is_loop: bool) {
+        self.request = Some((*request, is_loop));
+    }
+
+    fn visit_post(
+        &mut self,
+        revision: Revision,
+        change: &Change,
+        terms: &LoggedTerms<'a>,
+        encoded_terms: &'a [u8],
+    ) {
+        assert_eq!(
+            (change.offer_id.post_revision(), encoded_terms),
+            (revision, &[terms.identity, terms.wants].concat()[..])
+        );
+        self.changes.push((revision, *change, Some(*terms)));
+    }
+
+    fn visit_edit(
+        &mut self,
+        revision: Revision,
+        change: &Change,
+        terms: &LoggedTerms<'a>,
+        encoded_terms: &'a [u8],
+    ) {
+        assert_ne!(change.offer_id.post_revision(), revision);
+        assert_eq!(encoded_terms, [terms.identity, terms.wants].concat());
+        self.changes.push((revision, *change, Some(*terms)));
+    }
+
+    fn visit_progress(&mut self, revision: Revision, change: &Change) {
+        self.changes.push((revision, *change, None));
+    }
+}
+
+#[test]
+fn visitor_receives_the_requests_changes_and_terms() {
+    visit_random_batches(|_, batch, transactions| {
+        let mut reader = TransactionReader::new(&batch.transactions);
+        for Transaction { revision, request, changes, detail } in transactions {
+            let terms = if let Detail::Terms(terms) = detail { Some(*terms) } else { None };
+            let expected = VisitedFields {
+                request: request.map(|request| (request, matches!(detail, Detail::Loop { .. }))),
+                changes: changes.iter().map(|change| (*revision, *change, terms)).collect(),
+            };
+            let (mut visited, lacks_request) =
+                (VisitedFields::default(), request.is_none() && *detail != Detail::CloseOffers);
+            assert_eq!(reader.visit_changes(&mut visited), Some((*revision, lacks_request)));
+            assert_eq!(visited, expected);
+        }
+        assert_eq!(reader.visit_changes(&mut VisitedFields::default()), None);
+    });
+}
+
 #[test]
 fn repeated_slicing_keeps_exactly_the_transactions_that_touch_the_slots() {
     visit_random_batches(|random, batch, transactions| {
