@@ -9,22 +9,24 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use folkring_wire::build::get_supported_versions;
+use folkring_wire::version::ClusterVersion;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::source::{Source, VersionRaised};
 use crate::store::{Store, StoreError, read_mount_depth};
 
 const IDENTITY_NAME: &str = "archive.json";
 const CHECKSUM_FIELD: &str = "checksum";
-const FORMAT_VERSION: u32 = 5;
 /// A backup raises the version of an archive that it continues, so that no older release misreads the new objects.
-const MIN_FORMAT_VERSION: u32 = 2;
+const MIN_FORMAT_VERSION: u8 = 2;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Identity {
-    format_version: u32,
+    format_version: u8,
     cluster_id: String,
     /// The object's modification time, which tells two archives of one cluster apart.
     #[serde(skip)]
@@ -104,9 +106,11 @@ async fn read_identity(store: &Store, location: &str) -> Result<Option<Identity>
     let identity: Identity = serde_json::from_slice(&contents).with_context(describe_read)?;
     let version = identity.format_version;
     ensure!(
-        (MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version),
-        "{location} has format_version {version}; this release reads {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
+        version >= MIN_FORMAT_VERSION,
+        "{location} has format_version {version}, which no release has written"
     );
+    (get_supported_versions().check_stored_version(ClusterVersion::from_backup_format(version)))
+        .with_context(|| format!("{location} has format_version {version}"))?;
     Ok(Some(Identity { written_at: Some(written_at), ..identity }))
 }
 
@@ -142,15 +146,23 @@ impl Archive {
     }
 
     /// Opens or creates the archive of one cluster. Another cluster's revisions would be mistaken for its own.
+    pub async fn open_for_source(location: &str, source: &Source) -> Result<Self> {
+        Self::open_with_format(location, &source.cluster_id, source.cluster_version.backup_format()).await
+    }
+
+    /// Like [`Self::open_for_source`], for a cluster of this build's newest version.
     pub async fn open_for_cluster(location: &str, cluster_id: &str) -> Result<Self> {
+        Self::open_with_format(location, cluster_id, get_supported_versions().newest.backup_format()).await
+    }
+
+    async fn open_with_format(location: &str, cluster_id: &str, format_version: u8) -> Result<Self> {
         let location = &resolve_location(location)?;
         let store = open_store(location, true)?;
-        let identity =
-            Identity { format_version: FORMAT_VERSION, cluster_id: cluster_id.to_owned(), written_at: None };
+        let identity = Identity { format_version, cluster_id: cluster_id.to_owned(), written_at: None };
         let contents = Bytes::from(serde_json::to_vec(&identity)?);
         // A concurrent backup would notice an overwrite, but not all storage can create an object conditionally.
         let must_overwrite = match read_identity(&store, location).await? {
-            Some(stored) => stored.cluster_id == cluster_id && stored.format_version < FORMAT_VERSION,
+            Some(stored) => stored.cluster_id == cluster_id && stored.format_version < format_version,
             None => store.create_object(IDENTITY_NAME, contents.clone()).await.is_err(),
         };
         if must_overwrite {
@@ -166,6 +178,8 @@ impl Archive {
     /// time of the same `archive.json`. Fails with [`ArchiveAbsent`] for any other archive, which an unmount may have uncovered.
     pub async fn switch_to_mounted_archive(&mut self) -> Result<()> {
         let current = self.reopen_location().await?;
+        // Another backup has noticed a finalization first.
+        ensure!(current.cluster_version() <= self.cluster_version(), VersionRaised);
         // A file system that is mounted again can have another device number.
         let is_same_archive =
             current.identity == self.identity || current.file_id.is_some() && current.file_id == self.file_id;
@@ -190,6 +204,11 @@ impl Archive {
         );
         let file_id = read_file_id(location, &identity).await;
         Ok(Self { identity, mount_depth, file_id, ..self.clone() })
+    }
+
+    /// That of its newest data.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        ClusterVersion::from_backup_format(self.identity.format_version)
     }
 
     pub fn get_cluster_id(&self) -> &str {

@@ -26,6 +26,6 @@ pub use follow::{FollowEvent, follow_log};
 pub use manifest::Manifest;
 pub use restore::{RestoreOutcome, execute_restore};
 pub use snapshot::write_snapshot;
-pub use source::Source;
+pub use source::{Source, VersionRaised};
 pub use store::HistoryArchive;
 pub use timeline::Timeline;

@@ -18,7 +18,7 @@ use self::waves::plan_restart_wave;
 use crate::directory::ClusterDirectory;
 use crate::local::{LocalCluster, LocalClusterOptions};
 use crate::status::fetch_cluster_status;
-use crate::upgrade::{HOST_UPGRADE_STEPS, check_wire_versions};
+use crate::upgrade::check_wire_versions;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that is starting answers within this time, although it may not be healthy yet.
@@ -51,10 +51,10 @@ pub fn restart_machines(
     let map = directory.read_map()?;
     if !map.is_local {
         wait_until(timeout.min(SILENCE_TIMEOUT), || {
-            let is_silent =
-                fetch_cluster_status(directory)?.problems.iter().any(|problem| problem == HOST_UPGRADE_STEPS);
-            Ok(is_silent
-                .then(|| format!("no sequencer answers, and nothing was changed; {HOST_UPGRADE_STEPS}")))
+            restart.operator.refresh_map()?;
+            let is_silent = restart.operator.fetch_sequencer_views()?.is_empty();
+            Ok(is_silent.then(|| {
+"no sequencer answers, and nothing was changed. To upgrade release 0.2.0, stop `folkring machine` on every host, and start the new binary".to_owned()}))
         })?;
     } else if let Err(error) = check_wire_versions(directory) {
         ensure!(machine_ids.is_empty(), error);

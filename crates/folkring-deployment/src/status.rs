@@ -11,7 +11,7 @@ use folkring_host::status::{ClusterStatus, MachineStatus, Observation, Sequencer
 use folkring_wire::{MachineId, NodeId};
 
 use crate::directory::ClusterDirectory;
-use crate::upgrade::{HOST_UPGRADE_STEPS, check_wire_versions};
+use crate::upgrade::check_wire_versions;
 
 pub fn fetch_cluster_status(directory: &ClusterDirectory) -> Result<ClusterStatus> {
     let mut operator = directory.open_operator()?;
@@ -23,15 +23,11 @@ pub fn fetch_cluster_status(directory: &ClusterDirectory) -> Result<ClusterStatu
         None => Observation::probe_nodes(&operator, None)?,
     };
     let mut status = observation.build_status(operator.config(), map);
-    if !map.is_local {
-        // After the missing leader, because only the first problems are printed.
-        if is_silent {
-            status.problems.insert(1, HOST_UPGRADE_STEPS.to_owned());
-        }
-    } else if let Err(error) = check_wire_versions(directory) {
+    if let Err(error) = check_wire_versions(directory) {
         status.problems.insert(0, error.to_string());
         if is_silent {
             status.summary = "unknown (different versions)".to_owned();
+            status.cluster_version = 0;
             status.problems.truncate(1);
         }
     }
@@ -66,7 +62,7 @@ fn add_processes(status: &mut MachineStatus, machine: &Machine) {
     status.pid = machine.find_supervisor().map(|pid| pid.as_raw_pid() as u32);
     let mut processes = machine.read_processes();
     for node in &mut status.nodes {
-        let ProcessState { pid, failure_count, last_error } =
+        let ProcessState { pid, failure_count, last_error, .. } =
             processes.remove(&NodeId(node.node_id)).unwrap_or_default();
         node.pid = pid;
         if let Some(reason) = last_error {

@@ -4,10 +4,11 @@ use folkring_api::v1;
 use folkring_gateway::{ReadError, ReadRequest, ReadResponse};
 use folkring_host::bundle::ClusterConfig;
 use folkring_host::token::get_unix_time_ms;
-use folkring_wire::backup::{BACKUP_FORMAT_VERSION, BackupPage, BackupRequest, BackupStart};
+use folkring_wire::backup::{BackupPage, BackupRequest, BackupStart};
 use folkring_wire::codec::encode_value;
 use folkring_wire::map::{TimeFloors, TimeRewinds};
 use folkring_wire::query::{Scan, ScanItems, ScanTable};
+use folkring_wire::version::ClusterVersion;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Service;
@@ -25,12 +26,7 @@ impl Service {
         let (request, format_version): (_, u8) = postcard::from_bytes(&request.request).map_err(|error| {
             ApiError::invalid_argument(format!("request is not a backup request of this release: {error}"))
         })?;
-        if format_version != BACKUP_FORMAT_VERSION {
-            return Err(ApiError::invalid_argument(format!(
-                "request has format_version {format_version}, but the cluster writes {BACKUP_FORMAT_VERSION}; \
-                 run `folkring backup` of the cluster's release"
-            )));
-        }
+        self.check_backup_format(format_version)?;
         let data = match request {
             BackupRequest::Start => {
                 let revision = self.read_revision().await?;
@@ -76,7 +72,22 @@ impl Service {
                 Vec::new()
             }
         };
-        Ok(v1::BackupData { cluster_id: self.cluster.cluster_id.to_string(), data })
+        // An upgrade may have been finalized during the read.
+        let cluster_version = self.check_backup_format(format_version)?.0.into();
+        Ok(v1::BackupData { cluster_id: self.cluster.cluster_id.to_string(), data, cluster_version })
+    }
+
+    /// Returns the cluster's version, if a caller whose newest format is `format_version` can decode its data.
+    fn check_backup_format(&self, format_version: u8) -> ApiResult<ClusterVersion> {
+        let version = self.core.view.borrow().map.cluster_version();
+        if format_version < version.backup_format() {
+            return Err(ApiError::invalid_argument(format!(
+                "request has format_version {format_version}, but the cluster has version {version} and writes format {}; \
+                 run `folkring backup` of the cluster's release",
+                version.backup_format()
+            )));
+        }
+        Ok(version)
     }
 
     fn format_configuration(&self) -> String {

@@ -128,6 +128,12 @@ fn add_state_metrics(registry: &mut Registry, status: &v1::ClusterStatus) {
     add_metric::<Gauge>(registry, "cluster_revision", "Commit revision").set(status.revision as i64);
     add_metric::<Gauge>(registry, "cluster_problems", "Problems in `cluster status`")
         .set(status.problems.len() as i64);
+    add_metric::<Gauge>(
+        registry,
+        "cluster_version",
+        "Selects the formats and rules until the next upgrade is finalized",
+    )
+    .set(status.cluster_version.into());
     if let Some(layout) = status.layout {
         for (name, help, value) in [
             ("cluster_stripes", "Stripes to which proxies send writes", layout.stripe_count),
@@ -150,10 +156,15 @@ fn add_state_metrics(registry: &mut Registry, status: &v1::ClusterStatus) {
 fn add_machine_metrics(registry: &mut Registry, machines: &[v1::MachineStatus]) {
     let versions: Series<Gauge> =
         add_metric(registry, "machine_version", "1 for the release that a machine runs");
-    let measurements: [Series<FloatGauge>; 3] = [
+    let measurements: [Series<FloatGauge>; 4] = [
         add_metric(registry, "disk_free_bytes", "Free space in the machine's data directory"),
         add_metric(registry, "disk_full_in_seconds", "Forecast time until only the reserve is free"),
         add_metric(registry, "cpu_load_ratio", "Busy share of the machine's cores"),
+        add_metric(
+            registry,
+            "machine_max_cluster_version",
+            "The newest cluster version of the machine's release",
+        ),
     ];
     for machine in machines {
         let Some(version) = machine.version.clone() else { continue };
@@ -162,6 +173,7 @@ fn add_machine_metrics(registry: &mut Registry, machines: &[v1::MachineStatus]) 
             machine.disk_free_bytes.map(|free_bytes| free_bytes as f64),
             Some(machine.disk_full_in_s.map_or(f64::INFINITY, |duration_s| duration_s as f64)),
             machine.cpu_load_percent.map(|percent| f64::from(percent) / 100.0),
+            machine.max_cluster_version.map(f64::from),
         ];
         for (series, value) in measurements.iter().zip(values) {
             value.map(|value| series.get_or_create(&labels).set(value));

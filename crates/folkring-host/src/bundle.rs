@@ -34,8 +34,8 @@ const REMOVED_SETTINGS: &[&str] = &[
     "verdict_hold_timeout_ms",
 ];
 
+/// A machine must be able to roll back, so it ignores the fields and the settings of a later release, and only reports them.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
     pub cluster_id: Uuid,
     /// Overrides of the default [`Settings`].
@@ -57,6 +57,8 @@ pub struct ClusterConfig {
     /// The file stores it among the `settings`.
     #[serde(skip)]
     pub archive: Option<String>,
+    #[serde(flatten)]
+    pub unknown_fields: serde_json::Map<String, serde_json::Value>,
 }
 
 impl ClusterConfig {
@@ -91,12 +93,19 @@ impl ClusterConfig {
     pub fn build_settings(&self, map: &ClusterMap) -> Result<Settings> {
         let defaults = if map.is_local { Settings::default() } else { Settings::for_network() };
         let mut settings = serde_json::to_value(defaults)?;
-        for (name, value) in
-            self.settings.iter().filter(|(name, _)| !REMOVED_SETTINGS.contains(&name.as_str()))
-        {
-            settings[name] = value.clone();
+        for (name, value) in &self.settings {
+            if let Some(setting) = settings.get_mut(name) {
+                *setting = value.clone();
+            }
         }
         serde_json::from_value(settings).context("invalid settings in cluster.json")
+    }
+
+    pub fn list_unknown_names(&self) -> Vec<String> {
+        let known = serde_json::json!(Settings::default());
+        let is_unknown =
+            |name: &&String| known.get(name).is_none() && !REMOVED_SETTINGS.contains(&name.as_str());
+        self.unknown_fields.keys().chain(self.settings.keys().filter(is_unknown)).cloned().collect()
     }
 
     /// The parts of a bundle, other than [`Settings`], on which all machines must agree. Defaults are omitted.
@@ -111,6 +120,7 @@ impl ClusterConfig {
             archive,
             public_endpoint,
             tls_names,
+            unknown_fields: _,
         } = self;
         let format_checksum = |checksum: u32| format!("checksum {checksum:08x}");
         let token_checksum = compute_key_checksum(token_public_keys.iter().map(String::as_bytes));

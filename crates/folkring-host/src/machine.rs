@@ -47,6 +47,9 @@ pub struct ProcessState {
     /// Consecutive exits without a stable run in between.
     pub failure_count: u32,
     pub last_error: Option<String>,
+    /// The supervisor exits with it.
+    #[serde(skip)]
+    pub fatal_error: Option<String>,
 }
 
 impl Machine {

@@ -1,7 +1,8 @@
 //! Requests from the command line directly to nodes.
 //!
 //! They use the node transport rather than a gateway, because they must work while the cluster has no
-//! leader or no gateway. The functions block, and each uses new connections.
+//! leader or no gateway. The functions block, and each uses new connections. They fail if the cluster has a version that this
+//! build does not support.
 
 mod disk_acceptance;
 mod restarts;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use folkring_wire::status::{ClusterStatus, NodeExit, NodeStatus};
 use folkring_wire::{Channel, ClusterMap, MachineId, Message, NodeId, Role};
 use futures::FutureExt;
@@ -26,13 +27,15 @@ use crate::bundle::{Bundle, ClusterConfig, SavedMap};
 use crate::host_usage::HostUsage;
 use crate::readiness::NodeReadiness;
 use crate::tls::MachineCredentials;
-use crate::transport::{Event, FIRST_OPERATOR_ID, Identity, Transport};
+use crate::transport::{Event, FIRST_OPERATOR_ID, Identity, Transport, VersionConflict};
 
 /// Short enough for `cluster status` with a silent machine.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
 const LONG_REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Nodes besides the sequencers that are asked for the map, in case that all sequencers have moved.
 const MAP_SAMPLE_SIZE: usize = 8;
+const EARLIER_RELEASE_ERROR: &str = "the hosts run folkring 0.2.0 or earlier, whose nodes do not answer this release. Use their binary, \
+    or upgrade them together: 1. install the new binary on every host; 2. stop `folkring machine` on every host; 3. start it on every host";
 
 /// Everything that travels on a link. Append new variants at the end: the encoding is positional.
 /// `S` is the message between gateways, which an operator never receives.
@@ -75,6 +78,8 @@ struct Exchange {
     replies: Replies,
     /// The recipients that completed a handshake.
     connection_count: u64,
+    /// The recipients that accepted the certificate, and then closed the connection without a hello.
+    missing_hello_count: usize,
 }
 
 pub struct Operator {
@@ -205,8 +210,13 @@ impl Operator {
         let (deadline, mut credentials) = (Instant::now() + 3 * self.reply_timeout, self.credentials.clone());
         let mut machine_ids = list_certified_machines(&self.bundle, &self.map).into_iter();
         loop {
-            let Exchange { replies, connection_count } =
+            let Exchange { replies, connection_count, missing_hello_count } =
                 self.run_exchange(credentials.clone(), recipients.iter().copied(), request, &is_final)?;
+            // A single node may have exited during the handshake. The process table shows the release of a local cluster.
+            ensure!(
+                self.map.is_local || connection_count > 0 || missing_hello_count < 2,
+                EARLIER_RELEASE_ERROR
+            );
             // A node checks the certificate's machine after the handshake, and then closes the connection.
             let is_refused = connection_count > replies.len() as u64
                 && !replies.iter().any(|(&sender, reply)| is_final(sender, reply));
@@ -266,7 +276,13 @@ impl Operator {
                 if pending.is_empty() { Poll::Ready(()) } else { Poll::Pending }
             });
             select(pin!(completion), pin!(timeout)).await;
-            transport.traffic().connection_count
+            let missing_hellos = transport
+                .version_conflicts()
+                .values()
+                .filter(|&conflict| *conflict == VersionConflict::NoHello);
+            transport
+                .check_own_build()
+                .map(|()| (transport.traffic().connection_count, missing_hellos.count()))
         };
         // The caller may be on a thread of another runtime, where `block_on` panics.
         let run_on_runtime = || {
@@ -275,8 +291,9 @@ impl Operator {
                 .build()
                 .map(|runtime| runtime.block_on(exchange))
         };
-        let connection_count = std::thread::scope(|scope| scope.spawn(run_on_runtime).join())
-            .map_err(|_| anyhow!("the request panicked"))??;
-        Ok(Exchange { replies, connection_count })
+        let (connection_count, missing_hello_count) =
+            std::thread::scope(|scope| scope.spawn(run_on_runtime).join())
+                .map_err(|_| anyhow!("the request panicked"))???;
+        Ok(Exchange { replies, connection_count, missing_hello_count })
     }
 }

@@ -52,6 +52,10 @@ pub struct ClusterStatus {
     /// The commit revision, or 0 if no sequencer answered.
     pub revision: u64,
     pub map_version: u64,
+    /// Selects the formats and the rules. It is 0 in the status of release 0.2.0.
+    pub cluster_version: u32,
+    /// The version to which `cluster finalize-upgrade` is raising it.
+    pub finalizing_cluster_version: Option<u32>,
     /// For the operator: conditions such as a missing quorum. Empty only if `state` is healthy.
     pub problems: Vec<String>,
     /// `None` in a status that came through a gateway.
@@ -90,6 +94,8 @@ pub struct MachineStatus {
     pub directory: Option<PathBuf>,
     /// This and the measurements are `None` if no node of the machine has reported.
     pub version: Option<String>,
+    /// The newest cluster version that its release supports.
+    pub max_cluster_version: Option<u32>,
     pub disk_free_bytes: Option<u64>,
     /// Also `None` without measurable growth.
     pub disk_full_in_s: Option<u64>,

@@ -5,26 +5,25 @@
 //! sleeps until its next deadline.
 
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use folkring_frontend::FrontEnd;
 use folkring_host::addresses::resolve_node_address;
-use folkring_host::bundle::{ClusterConfig, SavedMap};
+use folkring_host::bundle::ClusterConfig;
 use folkring_host::host_usage::{ContentionMeter, CpuTimes, HostUsage, LoadMeter, LossMeter};
-use folkring_host::machine::{Machine, RELOAD_SIGNAL, RESTART_SIGNAL};
+use folkring_host::machine::{Machine, RESTART_SIGNAL};
 use folkring_host::operator::NodeReport;
 use folkring_host::process_usage::read_process_usage;
 use folkring_host::token::get_unix_time_ms;
-use folkring_host::transport::{Event, Transport};
+use folkring_host::transport::{Event, Transport, VersionConflict};
 use folkring_protocol::Node;
 use folkring_role::Action;
 use folkring_sequencer::Sequencer;
 use folkring_timer::DeadlineTimer;
 use folkring_wire::status::CONTENTION_GAUGE;
-use folkring_wire::{Channel, ClusterMap, Message, NodeId};
+use folkring_wire::{Channel, Message, NodeId};
 use rustix::process::{Signal, getppid, kill_process};
 use tokio::task::coop::unconstrained;
 use uuid::Uuid;
@@ -34,8 +33,10 @@ use crate::disk::DiskLanes;
 use crate::envelope::Envelope;
 use crate::faults::FaultInjector;
 use crate::machine_monitor::MachineMonitor;
+use crate::map_writer::MapWriter;
 use crate::mark_file::MarkFile;
 use crate::stop::StopHandler;
+use crate::supervisor::UNSUPPORTED_VERSION_STATUS;
 
 pub struct EventLoop {
     node: Node,
@@ -45,6 +46,7 @@ pub struct EventLoop {
     front_end: Option<FrontEnd>,
     faults: FaultInjector,
     stop: StopHandler,
+    map_writer: MapWriter,
     /// Only a sequencer has one.
     mark_file: Option<MarkFile>,
     disk_lanes: DiskLanes,
@@ -74,9 +76,10 @@ impl EventLoop {
         affinity: NodeAffinity,
         stop: StopHandler,
     ) -> Result<Self> {
-        let machine_monitor = MachineMonitor::new(config.list_shared_values(transport.credentials()));
+        let machine_monitor = MachineMonitor::new(config, transport.credentials());
         Ok(Self {
             mark_file: open_mark_file(&mut node)?,
+            map_writer: MapWriter::new(machine.data_directory.clone(), config.cluster_id),
             node,
             machine,
             cluster_id: config.cluster_id,
@@ -105,7 +108,11 @@ impl EventLoop {
             if let Err(error) = unconstrained(poll_fn(|task| self.run_turn(task))).await {
                 tracing::error!(error = format!("{error:#}"), "node stopped");
                 eprintln!("{error:#}");
-                std::process::exit(1);
+                std::process::exit(if error.is::<VersionConflict>() {
+                    UNSUPPORTED_VERSION_STATUS
+                } else {
+                    1
+                });
             }
             // The runtime collects socket readiness only while no task is running.
             tokio::task::yield_now().await;
@@ -117,6 +124,7 @@ impl EventLoop {
         self.faults.poll_faults(task, self.node.context.map(), &mut self.transport);
         self.transport.update_map(self.node.context.map());
         let has_more_input = self.deliver_input(task);
+        self.transport.check_own_build()?;
         self.stop.poll_signal(task, &mut self.node, self.front_end.as_ref());
         while let Some((operator, result)) = self.stop.take_restart_check(task) {
             self.transport.send_message(operator, Channel::Bulk, &Envelope::RestartChecked(result));
@@ -126,6 +134,7 @@ impl EventLoop {
 
         let (cluster_id, machine_id) = (self.cluster_id.as_u128(), Some(self.machine.machine_id));
         let map = self.node.context.map();
+        self.transport.update_map(map);
         let transport_deadline =
             self.transport.poll_flush(task, |peer| resolve_node_address(cluster_id, map, machine_id, peer));
         if self.stop.poll_completion(task, &mut self.node) {
@@ -213,7 +222,10 @@ impl EventLoop {
                     self.transport.send_message(to, message.channel(), &Envelope::Protocol(message));
                 }
                 Action::RunDiskJob { lane, job } => self.disk_lanes.submit_job(lane, job)?,
-                Action::SaveMap(map) => save_map(&self.machine, self.cluster_id, map),
+                Action::SaveMap(map) => {
+                    tracing::info!(map_version = map.version, "new cluster map");
+                    self.map_writer.save_map(map);
+                }
                 Action::Stop { reason } => bail!(reason),
             }
         }
@@ -224,6 +236,7 @@ impl EventLoop {
     fn update_counters(&mut self) {
         let (context, traffic) = (&mut self.node.context, self.transport.traffic());
         self.next_counter_update_at = Instant::now() + context.settings.health_interval();
+        self.map_writer.update_promise(context);
         self.affinity.update_core(context.map(), context.node_id);
         let report = self.node.machine_report.get_or_insert_default();
         self.machine_monitor.update_report(report, context, &self.machine);
@@ -291,18 +304,7 @@ fn open_mark_file(node: &mut Node) -> Result<Option<MarkFile>> {
     Ok(Some(file))
 }
 
-/// Stores `map` outside the disk lanes, so that it neither delays the log nor waits behind a checkpoint.
-fn save_map(machine: &Machine, cluster_id: Uuid, map: Arc<ClusterMap>) {
-    tracing::info!(map_version = map.version, "new cluster map");
-    let directory = machine.data_directory.clone();
-    tokio::task::spawn_blocking(move || match (SavedMap { cluster_id, map }).write_if_newer(&directory) {
-        Ok(true) => signal_supervisor(RELOAD_SIGNAL),
-        Ok(false) => {}
-        Err(error) => tracing::warn!(error = format!("{error:#}"), "cannot save the cluster map"),
-    });
-}
-
-fn signal_supervisor(signal: Signal) {
+pub(crate) fn signal_supervisor(signal: Signal) {
     if let Some(supervisor) = getppid() {
         let _ = kill_process(supervisor, signal);
     }

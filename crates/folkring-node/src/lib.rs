@@ -12,6 +12,7 @@ mod faults;
 mod huge_pages;
 mod logging;
 mod machine_monitor;
+mod map_writer;
 mod mark_file;
 mod opening;
 mod stop;

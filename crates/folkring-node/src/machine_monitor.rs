@@ -6,6 +6,7 @@ use std::time::Duration;
 use folkring_host::bundle::ClusterConfig;
 use folkring_host::host_usage::CpuTimes;
 use folkring_host::machine::Machine;
+use folkring_host::tls::MachineCredentials;
 use folkring_role::Context;
 use folkring_wire::status::MachineReport;
 use folkring_wire::{ClusterMap, Settings};
@@ -22,6 +23,7 @@ pub struct MachineMonitor {
     map_version: u64,
     /// What this process loaded from the bundle, whose files can have changed since.
     bundle_values: BTreeMap<String, String>,
+    unknown_settings: Vec<String>,
     forecast: DiskForecast,
     /// Initially zero, so the first load is the mean since the machine started.
     cpu_times: CpuTimes,
@@ -30,8 +32,10 @@ pub struct MachineMonitor {
 }
 
 impl MachineMonitor {
-    pub fn new(bundle_values: BTreeMap<String, String>) -> Self {
-        Self { bundle_values, ..Self::default() }
+    pub fn new(config: &ClusterConfig, credentials: Option<&MachineCredentials>) -> Self {
+        let (bundle_values, unknown_settings) =
+            (config.list_shared_values(credentials), config.list_unknown_names());
+        Self { bundle_values, unknown_settings, ..Self::default() }
     }
 
     pub fn update_report(&mut self, report: &mut MachineReport, context: &Context, machine: &Machine) {
@@ -41,6 +45,7 @@ impl MachineMonitor {
             report.version = folkring_wire::build::get_release().into();
             report.setting_overrides = list_overrides(&context.settings, context.map());
             report.setting_overrides.extend(self.bundle_values.clone());
+            report.unknown_settings.clone_from(&self.unknown_settings);
             report.disk_reserve_bytes = context.settings.disk_reserve_bytes;
         }
         report.node_exits = list_node_exits(&machine.read_processes());

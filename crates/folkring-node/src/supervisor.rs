@@ -53,6 +53,8 @@ const REMOVED_NODE_RETENTION: Duration = Duration::from_secs(60 * 60);
 /// A stopping node bounds its own time. One that exceeds that bound by this much is killed.
 const STOP_MARGIN: Duration = Duration::from_millis(500);
 const MAX_ERROR_BYTES: u64 = 16 << 10;
+/// The exit status of a node whose peers have a newer cluster version than this binary. It is `EX_CONFIG` of `sysexits.h`.
+pub(crate) const UNSUPPORTED_VERSION_STATUS: i32 = 78;
 
 /// Supervises `machine` until SIGTERM, which stops it gracefully, or SIGINT, which stops it at once.
 pub fn run_supervisor(machine: &Machine) -> Result<()> {
@@ -65,7 +67,7 @@ pub fn run_supervisor(machine: &Machine) -> Result<()> {
     let _locks = lock_machine(machine, saved.cluster_id)?;
     let settings = machine.bundle.read_config()?.build_settings(&saved.map)?;
     start_logging(&machine.log_directory().join("supervisor.log"))?;
-    if let Err(error) = saved.write_if_newer(&machine.data_directory) {
+    if let Err(error) = saved.write_with_promise(&machine.data_directory) {
         tracing::warn!(error = format!("{error:#}"), "cannot save the cluster map");
     }
     raise_descriptor_limit();
@@ -136,7 +138,7 @@ async fn supervise_machine(
     let mut updates = Vec::new();
     tracing::info!(
         machine_id = machine.machine_id.0,
-        version = env!("CARGO_PKG_VERSION"),
+        version = folkring_wire::build::get_release(),
         "supervisor started"
     );
     let mut shutdown = loop {
@@ -154,7 +156,13 @@ async fn supervise_machine(
             } else if let Err(error) = supervisor.apply_map().await {
                 tracing::warn!(error = format!("{error:#}"), "cannot apply the cluster map");
             },
-            _ = state_updates.recv_many(&mut updates, usize::MAX) => supervisor.record_states(updates.drain(..)),
+            _ = state_updates.recv_many(&mut updates, usize::MAX) => {
+                if let Some(reason) = updates.iter().find_map(|(_, state)| state.fatal_error.clone()) {
+                    supervisor.stop_nodes(|_| true).await;
+                    bail!(reason);
+                }
+                supervisor.record_states(updates.drain(..));
+            }
         }
     };
     if shutdown != Shutdown::Immediate {
@@ -318,8 +326,8 @@ async fn supervise_node(
     let mut state = ProcessState::default();
     loop {
         let started_at = Instant::now();
-        let error = match command.spawn() {
-            Err(error) => format!("cannot start the process: {error}"),
+        let (error, is_fatal) = match command.spawn() {
+            Err(error) => (format!("cannot start the process: {error}"), false),
             Ok(mut child) => {
                 tracing::info!(node_id = node_id.0, pid = child.id(), "node started");
                 let _ = states.send((node_id, ProcessState { pid: child.id(), ..state.clone() }));
@@ -335,7 +343,7 @@ async fn supervise_node(
                     () = cancellation.cancelled() => return drop(child.kill().await),
                     description = wait_for_exit(&mut child) => match termination.is_cancelled() {
                         true => return,
-                        false => description.unwrap_or_else(|error| error.to_string()),
+                        false => description.unwrap_or_else(|error| (error.to_string(), false)),
                     },
                     never = send_termination => never,
                 }
@@ -344,7 +352,8 @@ async fn supervise_node(
         tracing::error!(node_id = node_id.0, error, "node exited");
         let failure_count =
             if started_at.elapsed() > STABLE_RUN_DURATION { 1 } else { state.failure_count + 1 };
-        state = ProcessState { pid: None, failure_count, last_error: Some(error) };
+        let fatal_error = is_fatal.then(|| error.clone());
+        state = ProcessState { pid: None, failure_count, last_error: Some(error), fatal_error };
         let _ = states.send((node_id, state.clone()));
         let delay = MAX_RESTART_DELAY.min(MIN_RESTART_DELAY * (1 << (failure_count - 1).min(16)));
         if termination.run_until_cancelled(sleep(delay)).await.is_none() {
@@ -353,13 +362,17 @@ async fn supervise_node(
     }
 }
 
-/// Returns the exit status, followed by the start of the process's standard error.
-async fn wait_for_exit(child: &mut Child) -> Result<String> {
+/// Returns the exit status, followed by the start of the process's standard error, and whether no restart can help.
+async fn wait_for_exit(child: &mut Child) -> Result<(String, bool)> {
     let mut stderr = child.stderr.take().context("standard error is not piped")?;
     let mut output = Vec::new();
     (&mut stderr).take(MAX_ERROR_BYTES).read_to_end(&mut output).await?;
     tokio::io::copy(&mut stderr, &mut tokio::io::sink()).await?;
     let status = child.wait().await?;
     let output = String::from_utf8_lossy(&output);
-    Ok(if output.is_empty() { status.to_string() } else { format!("{status}: {}", output.trim()) })
+    Ok(match output.trim() {
+        reason if status.code() == Some(UNSUPPORTED_VERSION_STATUS) => (reason.to_owned(), true),
+        "" => (status.to_string(), false),
+        reason => (format!("{status}: {reason}"), false),
+    })
 }

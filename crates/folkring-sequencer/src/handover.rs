@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use folkring_consensus::Consensus;
 use folkring_role::Context;
-use folkring_wire::codec::{decode_value, encode_value};
+use folkring_wire::codec::{encode_value, try_decode_value};
 use folkring_wire::{Instant, Message};
 
 use crate::leader::Leader;
@@ -42,9 +42,10 @@ impl Handover {
         if let Some((term, state)) = self.received_state.take()
             && term + 1 == leader.term
             && context.now < self.import_deadline
+            && let Ok((reports, received_controller, received_loads)) =
+                try_decode_value::<(_, _, Vec<u32>)>(&state)
         {
             let (health, controller, slot_loads) = leader.get_transferable_state();
-            let (reports, received_controller, received_loads): (_, _, Vec<u32>) = decode_value(&state);
             health.import_reports(context, reports);
             *controller = received_controller;
             slot_loads.copy_from_slice(&received_loads);

@@ -40,6 +40,7 @@ impl ShardState {
         (self.metadata.position, self.metadata.log_time) = (batch.position, batch.log_time);
         if let Some(Control::Map(map)) = &batch.control {
             self.metadata.horizons.time_floors.merge_floors(&map.extension.time_floors);
+            self.metadata.cluster_version = map.cluster_version();
         }
         match self.is_history_stored {
             true => self.history.skip_to_revision(batch.position.revision.0),

@@ -14,6 +14,7 @@ use folkring_storage::{
     CheckpointReader, CheckpointWriter, FileSystem, HistoryManifest, LogPosition, Result, StorageError,
 };
 use folkring_wire::codec::encode_value;
+use folkring_wire::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::state::{CopiedRevisions, ShardState, StateMetadata};
@@ -31,6 +32,8 @@ const COPIED_REVISIONS_RECORD: u8 = 4;
 const SLOT_EVICTIONS_RECORD: u8 = 5;
 /// Absent before storage format 4.
 const TERM_STARTS_RECORD: u8 = 6;
+/// Absent before storage format 5.
+const CLUSTER_VERSION_RECORD: u8 = 7;
 /// A step ends early if its offers are larger than this on average.
 const STEP_BYTES_PER_OFFER: usize = 64;
 
@@ -57,7 +60,7 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
     let Some(mut reader) = CheckpointReader::open(file_system, CHECKPOINT_NAME)? else { return Ok(None) };
     let mut offers = OfferStore::default();
     let (mut deleted_ids, mut ledger, mut slot_evictions) = (None, None, None);
-    let (mut copied_revisions, mut term_starts, mut buffer) = Default::default();
+    let (mut copied_revisions, mut term_starts, mut cluster_version, mut buffer) = Default::default();
     while let Some(record) = reader.read_record()? {
         match record.split_first() {
             Some((&OFFERS_RECORD, mut data)) => {
@@ -93,6 +96,7 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the term starts do not decode")
                 })?
             }
+            Some((&CLUSTER_VERSION_RECORD, &[number])) => cluster_version = ClusterVersion(number),
             Some((&SUMMARY_RECORD, data)) => {
                 let mut summary: CheckpointSummary = postcard::from_bytes(data).map_err(|_| {
                     StorageError::new_corrupt(CHECKPOINT_NAME, 0, "the summary does not decode")
@@ -102,6 +106,7 @@ pub fn read_checkpoint(file_system: &Arc<dyn FileSystem>) -> Result<Option<(Chec
                     deleted_ids.unwrap_or(DeletedIdTimes::from_format_2_horizon(id_horizon));
                 summary.copied_revisions = copied_revisions;
                 summary.term_starts = term_starts;
+                summary.metadata.cluster_version = cluster_version;
                 summary.needs_history_upgrade = ledger.is_none();
                 summary.ledger = ledger.unwrap_or_default();
                 summary.ledger.coverage.slot_evictions = slot_evictions;
@@ -206,6 +211,7 @@ impl CheckpointFile {
             self.write_record(&encode_value(&(COPIED_REVISIONS_RECORD, &summary.copied_revisions)))?;
         }
         self.write_record(&encode_value(&(TERM_STARTS_RECORD, &summary.term_starts)))?;
+        self.write_record(&[CLUSTER_VERSION_RECORD, summary.metadata.cluster_version.0])?;
         self.write_record(&encode_value(&(SUMMARY_RECORD, summary)))?;
         self.writer.expect("write_record created the writer").commit()
     }

@@ -124,6 +124,9 @@ pub struct StateMetadata {
     /// A checkpoint stores it in a record of its own.
     #[serde(skip)]
     pub deleted_ids: DeletedIdTimes,
+    /// That of the last map up to `position`. It selects the rules on which replicas must agree, and has its own record too.
+    #[serde(skip)]
+    pub cluster_version: folkring_wire::version::ClusterVersion,
 
     /// Only release 0.1.0 used it.
     pub permanent_id_counts: FxHashMap<Slot, u64>,

@@ -39,6 +39,8 @@ pub struct CopySource {
     /// The copied entries are not hashed. A scrub later compares them with these hashes.
     pub(crate) ledger: Ledger,
     pub(crate) term_starts: Vec<(u64, u64)>,
+    /// The encoding of `metadata` omits it.
+    pub(crate) cluster_version: folkring_wire::version::ClusterVersion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -291,9 +291,10 @@ impl RoleMachine for Shard {
             Message::Hint(message) => {
                 self.hints.handle_message(context, self.replica.file_set, from, message)
             }
-            Message::Shard(message) => {
-                self.handle_shard_message(context, from, ShardMessage::decode(&message))
-            }
+            Message::Shard(bytes) => match folkring_wire::codec::try_decode_value(&bytes) {
+                Ok(message) => self.handle_shard_message(context, from, message),
+                Err(_) => context.count_event("undecodable_messages"),
+            },
             message => self.subscriber.handle_message(context, from, message),
         }
     }
@@ -365,6 +366,7 @@ impl RoleMachine for Shard {
         let state = &self.replica.state;
         context.set_gauge("shard_open_offers", state.offers.open_count() as u64);
         context.set_gauge(FIRST_REVISION_GAUGE, state.slots().find_first_complete_revision().0);
+        context.set_gauge("shard_cluster_version", state.metadata.cluster_version.0.into());
         self.publish_history_counters(context);
         context.set_gauge("shard_log_bytes", self.replica.log_writer.log.get_disk_bytes());
     }

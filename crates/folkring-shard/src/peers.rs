@@ -40,6 +40,7 @@ impl Shard {
                     flushed_revision_end: state.get_flushed_revision_end(),
                     ledger: state.ledger.clone_hashes(),
                     term_starts: state.term_starts.clone(),
+                    cluster_version: state.metadata.cluster_version,
                 };
                 context.send_message(from, ShardMessage::CopySource(Box::new(source)).into());
             }

@@ -70,7 +70,8 @@ impl Rebuild {
         (peer, source): (NodeId, CopySource),
     ) -> Self {
         context.count_event("shard_rebuilds_started");
-        let CopySource { mut metadata, oldest_revision, ledger, term_starts, .. } = source;
+        let CopySource { mut metadata, oldest_revision, ledger, term_starts, cluster_version, .. } = source;
+        metadata.cluster_version = cluster_version;
         let (initial_slots, source_index) =
             (std::mem::take(&mut metadata.slots.held), metadata.position.index);
         let summary = CheckpointSummary {

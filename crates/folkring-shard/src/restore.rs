@@ -115,6 +115,7 @@ impl ClusterRestore {
             let file_system = Directory(directory).open_file_set(FileSetId(0));
             let mut summary = CheckpointSummary::default();
             summary.metadata.position = Position::from_epoch(map.epoch);
+            summary.metadata.cluster_version = map.cluster_version();
             summary.metadata.slots.assign_restored_slots(&map, shard_id);
             let history = open_history(settings, &file_system, &summary)?;
             let offers = OfferStore::default();

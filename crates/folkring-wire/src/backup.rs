@@ -5,9 +5,21 @@ use folkring_book::{Revision, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::query::ScanCursor;
+use crate::version::ClusterVersion;
 
-/// Follows each [`BackupRequest`]. A gateway refuses any other, because an older `backup` cannot decode keyed offers.
-pub const BACKUP_FORMAT_VERSION: u8 = 5;
+/// The backup formats that precede the first cluster version.
+const EARLIER_FORMAT_COUNT: u8 = 4;
+
+impl ClusterVersion {
+    /// An archive states that of its newest data. Each [`BackupRequest`] is followed by the newest that its sender can decode.
+    pub const fn backup_format(self) -> u8 {
+        self.0 + EARLIER_FORMAT_COUNT
+    }
+
+    pub fn from_backup_format(format_version: u8) -> Self {
+        Self(format_version.saturating_sub(EARLIER_FORMAT_COUNT)).max(Self::default())
+    }
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum BackupRequest {

@@ -97,6 +97,11 @@ pub fn decode_value<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> T {
     take_value(&mut bytes)
 }
 
+/// For a payload of a message that the recipient can drop.
+pub fn try_decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> postcard::Result<T> {
+    postcard::from_bytes(bytes)
+}
+
 /// Decodes values that were appended one after another.
 pub fn decode_values<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
     std::iter::from_fn(move || (!bytes.is_empty()).then(|| take_value(&mut bytes)))

@@ -8,7 +8,7 @@ use folkring_book::{CompactString, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
-use crate::codec::{decode_value, encode_value};
+use crate::codec::{encode_value, try_decode_value};
 use crate::version::{Finalization, VersionRange};
 
 /// The share of its runnable time in which the hypervisor has recently not run the node's machine.
@@ -54,6 +54,8 @@ pub struct MachineReport {
     pub version: CompactString,
     /// The settings whose values are not the defaults, and the other parts of the bundle on which machines must agree.
     pub setting_overrides: BTreeMap<String, String>,
+    /// The names in `cluster.json` that the node's release ignores.
+    pub unknown_settings: Vec<String>,
     pub disk_free_bytes: Option<u64>,
     pub disk_reserve_bytes: u64,
     /// The forecast time until only the reserve is free. `None` without measurable growth.
@@ -139,8 +141,17 @@ impl NodeHealth {
         }
     }
 
+    /// A report that does not decode gives the status of an unhealthy node.
     pub fn decode_status(&self) -> NodeStatus {
-        decode_value(&self.encoded_status)
+        try_decode_value(&self.encoded_status).unwrap_or_else(|error| NodeStatus {
+            node_id: self.node_id,
+            role: RoleStatus::from_problem(
+                Revision(0),
+                Some(&format!("its report does not decode: {error}")),
+            ),
+            versions: self.versions,
+            ..NodeStatus::default()
+        })
     }
 }
 

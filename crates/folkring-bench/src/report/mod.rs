@@ -112,6 +112,8 @@ pub struct Timeline {
     pub missed: Vec<u64>,
     pub failed_attempts: Vec<u64>,
     pub refused_attempts: Vec<u64>,
+    /// Of the gaps in clearing that overlap the second, short ones included.
+    pub longest_gap_ms: Vec<u64>,
     pub cleared_p50_ms: Vec<Option<f64>>,
     pub cleared_p99_ms: Vec<Option<f64>>,
     /// A second that keeps less than 70% of its loops has the p99 of all.
@@ -119,7 +121,7 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    fn new(workload: &Workload, measurements: &Measurements) -> Self {
+    fn new(workload: &Workload, measurements: &Measurements, gaps: &[ClearingGap]) -> Self {
         let mut timeline = Self::default();
         let mut windows = measurements.efficiency.windows.chunks((1_000_000 / WINDOW_US) as usize);
         for (index, second) in
@@ -131,6 +133,8 @@ impl Timeline {
             timeline.missed.push(windows.next().into_iter().flatten().map(|counts| counts.missed).sum());
             timeline.failed_attempts.push(second.failed_attempt_count);
             timeline.refused_attempts.push(second.refused_attempt_count);
+            let current_gaps = gaps.iter().filter(|gap| gap.overlaps(&(index as f64..index as f64 + 1.0)));
+            timeline.longest_gap_ms.push(current_gaps.map(|gap| gap.duration_ms).max().unwrap_or(0));
             timeline.cleared_p50_ms.push(second.cleared.get_quantile_ms(0.5));
             timeline.cleared_p99_ms.push(second.cleared.get_quantile_ms(0.99));
             timeline.stall_free_p99_ms.push(stall_free::get_second_p99_ms(measurements, index));
@@ -259,7 +263,7 @@ impl Report {
         let rates = Rates::new(workload, measurements);
         let latencies = Series::NAMES.into_iter().zip(&measurements.latencies);
         let gaps = gaps::find_clearing_gaps(&measurements.cleared_counts, workload.duration_s);
-        let timeline = Timeline::new(workload, measurements);
+        let timeline = Timeline::new(workload, measurements, &gaps);
         let meter = impact::ImpactMeter::new(&timeline, &gaps);
         let faults = recovery::evaluate_faults(workload, &run_data, &meter);
         let mut all_cleared = Latencies::default();

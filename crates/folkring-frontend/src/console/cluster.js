@@ -57,6 +57,12 @@ function describeLayout(layout) {
   return `Layout: ${describeCounts(layout.stripe_count, layout.cache_partition_count)}${layout.is_changing ? ` (changing to ${planned})` : ""}`;
 }
 
+function describeClusterVersion({ cluster_version: version, finalizing_cluster_version: nextVersion, machines }) {
+  const upgradedCount = machines.filter((machine) => machine.max_cluster_version > version).length;
+  if (nextVersion) return `Cluster version ${version}, finalizing version ${nextVersion}`;
+  return `Cluster version ${version}${upgradedCount ? `, ${upgradedCount} of ${machines.length} machines upgraded, not finalized` : ""}`;
+}
+
 export function renderHealth(state, text, problems) {
   replaceContent("health", createElement("span", { class: state }, text));
   replaceContent("problems", ...problems.map((problem) => createElement("li", {}, problem)));
@@ -73,6 +79,6 @@ export function renderCluster(status) {
   const selected = machines.filter((machine) => machine.machine_id === selectedMachineId);
   const unhealthy = ["failure", "waiting"].flatMap((name) => machines.filter((machine) => selectClass(machine) === name));
   const listed = isLarge ? [...new Set([...selected, ...unhealthy])].slice(0, MAX_LISTED_MACHINE_COUNT) : machines;
-  const layout = status.layout ? [createElement("small", {}, describeLayout(status.layout))] : [];
-  replaceContent("cluster", ...layout, ...(isLarge ? createGrids(status) : []), ...listed.map(createMachineRow));
+  const facts = [describeClusterVersion(status), ...(status.layout ? [describeLayout(status.layout)] : [])];
+  replaceContent("cluster", createElement("small", {}, facts.join(". ")), ...(isLarge ? createGrids(status) : []), ...listed.map(createMachineRow));
 }

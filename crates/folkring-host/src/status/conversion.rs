@@ -35,13 +35,13 @@ macro_rules! convert_status {
 
 convert_status!(
     ClusterStatus,
-    fields: [summary, revision, map_version, endpoints, problems, controls, layout],
+    fields: [summary, revision, map_version, cluster_version, finalizing_cluster_version, endpoints, problems, controls, layout],
     lists: [machines],
     state: state
 );
 convert_status!(
     MachineStatus,
-    fields: [machine_id, host, failure_domain, version, disk_free_bytes, disk_full_in_s, cpu_load_percent],
+    fields: [machine_id, host, failure_domain, version, max_cluster_version, disk_free_bytes, disk_full_in_s, cpu_load_percent],
     lists: [nodes]
 );
 convert_status!(

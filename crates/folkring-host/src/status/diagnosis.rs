@@ -78,7 +78,7 @@ pub(super) fn list_problems(
 pub(super) fn list_differences(
     map: &ClusterMap,
     statuses: &BTreeMap<NodeId, NodeStatus>,
-) -> [(&'static str, Vec<String>); 2] {
+) -> [(&'static str, Vec<String>); 3] {
     let reports = Vec::from_iter(statuses.iter().filter_map(|(node_id, status)| {
         Some((map.nodes.get(node_id)?.machine_id, status.machine.as_ref()?))
     }));
@@ -86,7 +86,20 @@ pub(super) fn list_differences(
     [
         ("different settings", list_setting_differences(map, &reports)),
         ("different versions", Vec::from_iter(versions)),
+        ("unknown settings", Vec::from_iter(describe_unknown_settings(map, &reports))),
     ]
+}
+
+fn describe_unknown_settings(map: &ClusterMap, reports: &[(MachineId, &MachineReport)]) -> Option<String> {
+    let affected = reports.iter().filter(|(_, report)| !report.unknown_settings.is_empty());
+    let names = BTreeSet::from_iter(affected.clone().flat_map(|(_, report)| report.unknown_settings.clone()));
+    (!names.is_empty()).then(|| {
+        let machines = format_machines(map, affected.map(|&(machine_id, _)| machine_id));
+        format!(
+            "{} in cluster.json: unknown to the release on {machines}, and ignored",
+            Vec::from_iter(names).join(", ")
+        )
+    })
 }
 
 fn describe_full_disk(report: &MachineReport) -> Option<String> {

@@ -84,6 +84,8 @@ impl Observation {
             endpoints: list_endpoints(config, map),
             revision: self.views.values().map(|view| view.revision.0).max().unwrap_or(0),
             map_version: map.version,
+            cluster_version: map.cluster_version().0.into(),
+            finalizing_cluster_version: map.extension.finalization.map(|attempt| attempt.version.0.into()),
             problems,
             slots: Some(map.into()),
             controls: Some(super::describe_controls(map.controls(), super::MAX_LISTED_CONTROL_COUNT)),
@@ -113,8 +115,11 @@ impl Observation {
         machine_reports: &MachineReports,
         all_exits: &BTreeMap<NodeId, protocol::NodeExit>,
     ) -> Vec<MachineStatus> {
-        let mut nodes_by_machine = BTreeMap::<MachineId, Vec<_>>::new();
+        let (mut nodes_by_machine, mut max_versions) =
+            (BTreeMap::<MachineId, Vec<_>>::new(), BTreeMap::new());
         for (&node_id, spec) in &map.nodes {
+            max_versions
+                .extend(self.reports.get(&node_id).map(|report| (spec.machine_id, report.versions.newest)));
             let mut node = NodeStatus {
                 job: map.describe_job(node_id).into(),
                 is_leader: leader == Some(node_id),
@@ -134,6 +139,7 @@ impl Observation {
                 failure_domain: spec.address.failure_domain.clone(),
                 zone: spec.zone,
                 version: report.map(|report| report.version.to_string()),
+                max_cluster_version: max_versions.get(machine_id).map(|version| version.0.into()),
                 disk_free_bytes: report.and_then(|report| report.disk_free_bytes),
                 disk_full_in_s: report.and_then(|report| report.disk_full_in_s),
                 cpu_load_percent: report.and_then(|report| report.cpu_load_percent).map(u32::from),

@@ -252,6 +252,15 @@ impl Transport {
         &self.version_conflicts
     }
 
+    /// Fails once a peer has stated a cluster version that this build does not support.
+    pub fn check_own_build(&self) -> Result<(), VersionConflict> {
+        let mut conflicts = self.version_conflicts.values();
+        conflicts
+            .find(|conflict| matches!(conflict, VersionConflict::OwnBuild { .. }))
+            .cloned()
+            .map_or(Ok(()), Err)
+    }
+
     pub fn credentials(&self) -> Option<&MachineCredentials> {
         self.handshaker.credentials.as_ref()
     }

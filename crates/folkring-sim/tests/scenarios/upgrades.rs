@@ -195,3 +195,31 @@ fn finalization_completes_after_a_power_loss_or_a_recovery_of_the_sequencers_log
         });
     }
 }
+
+/// Replicas compare their hashes, so each must know the version at its log position however it got there.
+#[test]
+fn replica_keeps_the_cluster_version_in_its_checkpoint_and_passes_it_to_a_copy() {
+    let configure = |config: &mut SimulationConfig| {
+        config.shrink_retention();
+        (config.initial_build, config.settings.shard_checkpoint_log_bytes) = (OLD_BUILD, 1 << 10);
+    };
+    run_configured_scenario(configure, |fixture| {
+        let replicas = fixture.get_replicas();
+        let list_versions = |fixture: &mut Fixture| {
+            fixture.wait_until_healthy();
+            fixture.run_for(SECOND);
+            replicas
+                .map(|replica| fixture.cluster.get_process_counter(replica, "shard_cluster_version") as u8)
+        };
+        roll_machines(fixture, &list_machines(fixture), NEW_BUILD);
+        assert_eq!(list_versions(fixture), [OLD_VERSION.0; 3]);
+        request_finalization(fixture, NEW_VERSION).unwrap();
+        wait_for_outcome(fixture);
+        fixture.run_workload(1_000, 10 * MILLISECOND);
+        fixture.cluster.crash_node(replicas[1], CrashKind::PowerLoss);
+        fixture.cluster.get_damaged_disk(replicas[1]).wipe_disk();
+        fixture.cycle_power(replicas);
+        assert_eq!(list_versions(fixture), [NEW_VERSION.0; 3]);
+        fixture.assert_branch_reached("shard_rebuilds_started");
+    });
+}

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use folkring_backup::{
-    Archive, Catalog, Coverage, FollowEvent, Source, Timeline, follow_log, write_snapshot,
+    Archive, Catalog, Coverage, FollowEvent, Source, Timeline, VersionRaised, follow_log, write_snapshot,
 };
 use folkring_book::SLOT_COUNT;
+use folkring_client::Client;
 use serde_json::json;
 
 use crate::connection::run_with_client;
@@ -37,33 +38,44 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         });
     }
     run_with_client(globals, async |client| {
-        let source = Source::new(client).await?;
-        let mut archive = Archive::open_for_cluster(location, &source.cluster_id).await?;
-        if arguments.follow {
-            follow_until_signal(&source, &archive, Duration::from_millis(arguments.interval_ms)).await?;
-            archive.switch_to_mounted_archive().await?;
-            return print_ranges(&archive, globals).await;
+        loop {
+            match write_backup(client.clone(), &arguments, globals).await {
+                Err(error) if error.is::<VersionRaised>() => {
+                    eprintln!("Continuing in the new format: {error:#}")
+                }
+                result => return result,
+            }
         }
-        let progress = create_progress_bar(SLOT_COUNT as u64, "Backing up {wide_bar} {percent}% {elapsed}");
-        let start = source.start_snapshot().await?;
-        let manifest =
-            write_snapshot(&source, &archive, &start, |slot_count| progress.inc(slot_count)).await?;
-        drop(progress);
-        let (revision, digest) = (manifest.revision, manifest.get_state_digest());
-        let offer_count = digest.map(|digest| digest.offer_count);
-        let state_hash = digest.map(|digest| format!("{:016x}", digest.state_hash));
-        let result = json!({
-            "revision": revision.to_string(),
-            "offer_count": offer_count,
-            "state_hash": state_hash,
-            "byte_count": manifest.byte_count,
-        });
-        globals.print_result(&result, || match offer_count.zip(state_hash) {
-            Some((count, hash)) => format!(
-                "Backed up revision {revision} to {location}: {count} open offers, state hash {hash}."
-            ),
-            None => format!("Backed up revision {revision} to {location}."),
-        })
+    })
+}
+
+async fn write_backup(client: Client, arguments: &Arguments, globals: &Globals) -> Result<()> {
+    let location = &arguments.location;
+    let source = Source::new(client).await?;
+    let mut archive = Archive::open_for_source(location, &source).await?;
+    if arguments.follow {
+        follow_until_signal(&source, &archive, Duration::from_millis(arguments.interval_ms)).await?;
+        archive.switch_to_mounted_archive().await?;
+        return print_ranges(&archive, globals).await;
+    }
+    let progress = create_progress_bar(SLOT_COUNT as u64, "Backing up {wide_bar} {percent}% {elapsed}");
+    let start = source.start_snapshot().await?;
+    let manifest = write_snapshot(&source, &archive, &start, |slot_count| progress.inc(slot_count)).await?;
+    drop(progress);
+    let (revision, digest) = (manifest.revision, manifest.get_state_digest());
+    let offer_count = digest.map(|digest| digest.offer_count);
+    let state_hash = digest.map(|digest| format!("{:016x}", digest.state_hash));
+    let result = json!({
+        "revision": revision.to_string(),
+        "offer_count": offer_count,
+        "state_hash": state_hash,
+        "byte_count": manifest.byte_count,
+    });
+    globals.print_result(&result, || match offer_count.zip(state_hash) {
+        Some((count, hash)) => {
+            format!("Backed up revision {revision} to {location}: {count} open offers, state hash {hash}.")
+        }
+        None => format!("Backed up revision {revision} to {location}."),
     })
 }
 

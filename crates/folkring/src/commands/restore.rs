@@ -165,6 +165,9 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
             None => first_map,
         };
         map.extension.controls = controls;
+        // Until its upgrade is finalized, the hosts may have the older release.
+        map.extension.cluster_version =
+            archive.cluster_version().max(folkring_wire::build::get_supported_versions().oldest);
         let map = Arc::new(ClusterMap { epoch: reservation.epoch, ..map });
         let begin_restore = || {
             let (staging, mut restore) =

@@ -33,5 +33,6 @@ mod support;
 mod surviving_disks;
 mod time_jumps;
 mod token_file;
+mod upgrades;
 mod wide;
 mod workload;

@@ -8,7 +8,7 @@ use folkring_book::Revision;
 use folkring_client::{Client, ClientOptions, v1};
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::local::LocalCluster;
-use folkring_wire::backup::{BACKUP_FORMAT_VERSION, BackupRequest};
+use folkring_wire::backup::BackupRequest;
 use folkring_wire::batch::CommittedBatch;
 use folkring_wire::codec::{decode_value, encode_value};
 use serde_json::{Value, json};
@@ -30,6 +30,8 @@ fn start_restored_cluster(cluster: &LocalCluster, location: &str) {
     run_command(cluster.directory(), &format!("restore {location} --shards 2")).unwrap();
     run_command(cluster.directory(), "cluster start").unwrap();
 }
+
+const BACKUP_FORMAT_VERSION: u8 = folkring_wire::version::SUPPORTED_VERSIONS.newest.backup_format();
 
 fn encode_log_request(format_version: u8) -> Vec<u8> {
     encode_value(&(BackupRequest::Log { after_revision: Revision(0) }, format_version))

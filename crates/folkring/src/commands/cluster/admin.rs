@@ -1,10 +1,12 @@
 //! The `folkring cluster` commands that change the cluster map.
 
+mod finalize;
+
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use folkring_book::{SLOT_COUNT, Slot};
-use folkring_client::v1;
+use folkring_client::{Client, v1};
 use folkring_deployment::check_addresses;
 use folkring_deployment::local::{LocalCluster, LocalClusterOptions, allocate_addresses};
 use folkring_wire::admin::AdminCommand;
@@ -37,6 +39,8 @@ pub enum Command {
     RemoveMachine { machine_id: u32 },
     /// Accept a forward jump of the clocks at once, which expires the offers inside it for good
     ConfirmTime,
+    /// End an upgrade once every machine runs this release, which enables its formats and rules out a rollback
+    FinalizeUpgrade,
     /// Change the planned load, or the counts of stripes and cache partitions, without a stop
     SetLayout(LayoutOptions),
     /// Move an inclusive range of slots to another shard
@@ -54,6 +58,7 @@ pub enum Command {
 pub fn run(command: Command, globals: &Globals) -> Result<()> {
     let command = match command {
         Command::AddMachines { hosts, count } => return add_machines(&hosts, count, globals),
+        Command::FinalizeUpgrade => return finalize::run(globals),
         Command::ConfirmTime => AdminCommand::ConfirmTime,
         Command::SetLayout(options) => {
             let change = options.build_change();
@@ -78,7 +83,7 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
             shard_id: ShardId(shard_id),
         },
     };
-    let map_version = submit_command(&command, globals)?;
+    let map_version = run_command(&command, globals)?;
     if let (AdminCommand::RemoveMachine { .. }, Ok(directory)) =
         (&command, globals.require_cluster_directory())
     {
@@ -90,14 +95,16 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
     })
 }
 
+fn run_command(command: &AdminCommand, globals: &Globals) -> Result<u64> {
+    run_with_client(globals, async |client| submit_command(&client, command).await)
+}
+
 /// Returns the version of the map that reflects `command`.
-fn submit_command(command: &AdminCommand, globals: &Globals) -> Result<u64> {
+async fn submit_command(client: &Client, command: &AdminCommand) -> Result<u64> {
     let request = v1::AdminCommand { command_json: serde_json::to_string(command)? };
-    run_with_client(globals, async |client| {
-        let call =
-            client.call_with_retry(request, async |mut stub, request| stub.run_admin_command(request).await);
-        Ok(call.await?.map_version)
-    })
+    let call =
+        client.call_with_retry(request, async |mut stub, request| stub.run_admin_command(request).await);
+    Ok(call.await?.map_version)
 }
 
 fn add_machines(hosts: &HostOptions, count: Option<usize>, globals: &Globals) -> Result<()> {
@@ -120,7 +127,7 @@ fn add_machines(hosts: &HostOptions, count: Option<usize>, globals: &Globals) ->
         check_addresses(operator.map(), &added)?;
     }
     let map_version =
-        submit_command(&AdminCommand::AddMachines { addresses: addresses.clone(), core_counts }, globals)?;
+        run_command(&AdminCommand::AddMachines { addresses: addresses.clone(), core_counts }, globals)?;
     let deadline = Instant::now() + MAP_TIMEOUT;
     operator.refresh_map()?;
     while operator.map().version < map_version {

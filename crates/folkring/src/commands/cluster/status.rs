@@ -51,10 +51,11 @@ pub fn print_status(globals: &Globals, status: &ClusterStatus) -> Result<()> {
             return "The cluster is stopped; `folkring cluster start` starts it.".to_owned();
         }
         format!(
-            "Cluster:   {}, {healthy_count} of {} nodes healthy, revision {}\nEndpoints: {}\nToken:     {}\n{}{}{}\n{}\n{}",
+            "Cluster:   {}, {healthy_count} of {} nodes healthy, revision {}\nVersion:   {}\nEndpoints: {}\nToken:     {}\n{}{}{}\n{}\n{}",
             status.summary,
             status.list_nodes().count(),
             status.revision,
+            format_cluster_version(status),
             format_endpoints(&status.endpoints),
             status.token_file.display(),
             status.controls.as_ref().map(|controls| format_controls(controls, MAX_DISPLAYED_CONTROL_COUNT) + "\n").unwrap_or_default(),
@@ -64,6 +65,21 @@ pub fn print_status(globals: &Globals, status: &ClusterStatus) -> Result<()> {
             status.describe_problems(MAX_PROBLEM_LINE_COUNT)
         )
     })
+}
+
+fn format_cluster_version(status: &ClusterStatus) -> String {
+    let (version, machine_count) = (status.cluster_version, status.machines.len());
+    let upgraded_count =
+        status.machines.iter().filter(|machine| machine.max_cluster_version > Some(version)).count();
+    match (status.finalizing_cluster_version, upgraded_count) {
+        _ if version == 0 => "none, because the cluster runs folkring 0.2.0 or earlier".to_owned(),
+        (Some(next_version), _) => format!("cluster version {version}, finalizing version {next_version}"),
+        (None, 0) => format!("cluster version {version}"),
+        (None, _) => format!(
+            "cluster version {version}; {upgraded_count} of {machine_count} machines are upgraded, and can be rolled back until \
+             `folkring cluster finalize-upgrade`"
+        ),
+    }
 }
 
 fn format_slots(SlotStatus { slot_counts, moving_slot_count }: &SlotStatus) -> String {

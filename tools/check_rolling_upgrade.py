@@ -1,0 +1,199 @@
+"""Upgrades a local cluster under load, rolls it back, cuts its power in the mixed state, and finalizes.
+
+Usage: python3 -m tools.check_rolling_upgrade OLD_BINARY NEW_BINARY [--scale X] [-- START_OPTIONS]
+
+It prints each step's longest gap in clearing and failed attempts, and each run's failed requests and
+violations. The exit status is 1 after a violation, or after a failed request or a gap above 100 ms in any run
+but that of the power loss.
+"""
+
+import argparse
+import json
+import math
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from tools.check_upgrade import expect_failure
+from tools.local_cluster import ENVIRONMENT, TIMEOUT_S, LocalCluster, create_cluster_directory, wait_until
+
+WORKLOAD = Path(__file__).parent.parent / "benchmarks/workloads/folkring.toml"
+MAX_GAP_MS = 100
+PAUSE_BETWEEN_STEPS_S = 2
+
+Step = tuple[str, Callable[[], object]]
+
+
+@dataclass
+class Upgrade:
+    old: LocalCluster
+    new: LocalCluster
+    options: argparse.Namespace
+
+    def list_machines(self) -> list[Any]:
+        return list(self.new.run_command("cluster", "status")["machines"])
+
+    def restart_machines(self, cluster: LocalCluster, machine_ids: list[int]) -> None:
+        """The machines of a local cluster restart with the binary of the command."""
+        cluster.run_command("cluster", "restart", *machine_ids)
+        versions = {
+            machine["version"] for machine in self.list_machines() if machine["machine_id"] in machine_ids
+        }
+        assert versions == {read_release(cluster.binary)}, versions
+
+    def cycle_power(self) -> None:
+        """With --fault-injection, SIGKILL loses the unsynced writes. Each machine keeps its binary."""
+        machines = self.list_machines()
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for machine in machines:
+                os.killpg(machine["pid"], number)
+        clusters = {read_release(cluster.binary): cluster for cluster in (self.old, self.new)}
+        for machine in machines:
+            command = clusters[machine["version"]].build_command(
+                "machine", "--machine-id", machine["machine_id"]
+            )
+            subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.DEVNULL, start_new_session=True)
+        wait_until(
+            lambda: all(node["healthy"] for machine in self.list_machines() for node in machine["nodes"])
+        )
+        assert [machine["version"] for machine in self.list_machines()] == [
+            machine["version"] for machine in machines
+        ]
+
+    def run_under_load(self, steps: list[Step]) -> tuple[bool, bool]:
+        """Returns whether the run had no violation, and whether it had no failed request or long gap."""
+        duration_s = math.ceil(len(steps) * (self.options.step_s + PAUSE_BETWEEN_STEPS_S))
+        start = time.time() + self.options.load_s
+        command = self.old.build_command(
+            *("bench", WORKLOAD, "--exclusive", "--quiet", "--scale", self.options.scale, "--warmup-s", 2),
+            *("--duration-s", duration_s, "--measure-at-unix-s", start),
+            *("--feed-count", self.options.feed_count, "--ideal-cleared-per-s", 1),
+        )
+        periods = []
+        with subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.PIPE) as bench:
+            time.sleep(start - time.time())
+            for title, run_step in steps:
+                time.sleep(PAUSE_BETWEEN_STEPS_S)
+                step_start = time.time()
+                run_step()
+                periods.append((title, step_start, time.time()))
+            report = json.loads(bench.communicate(timeout=duration_s + 10 * TIMEOUT_S)[0])
+        assert "timeline" in report, report
+        timeline, origin = report["timeline"], report["measured_from_unix_s"]
+        assert origin <= periods[0][1], "the load began after the first step; raise --load-s"
+        assert periods[-1][2] < origin + duration_s, "the load ended before the last step; raise --step-s"
+        for title, step_start, step_end in periods:
+            seconds = slice(int(step_start - origin), int(step_end - origin) + 2)
+            print(
+                f"{title}: {step_end - step_start:.1f} s, "
+                f"longest gap {max(timeline['longest_gap_ms'][seconds])} ms, "
+                f"{sum(timeline['failed_attempts'][seconds])} failed attempts"
+            )
+        check, failed_share = report["check"], report["measured"]["max_refused_share"]
+        print(
+            f"  {check['counts']['request_count']} requests, a share of {failed_share:.2g} failed, "
+            f"{check['violation_count']} violations, {check['unverified_count']} unverified, "
+            f"longest gap {max(timeline['longest_gap_ms'])} ms",
+            flush=True,
+        )
+        is_correct = check["violation_count"] + check["unverified_count"] == 0
+        return is_correct, failed_share == 0 and max(timeline["longest_gap_ms"]) <= MAX_GAP_MS
+
+
+def read_release(binary: Path) -> str:
+    return subprocess.check_output([binary, "--version"], text=True).split()[1]
+
+
+@contextmanager
+def follow_backup(cluster: LocalCluster, location: Path) -> Iterator[None]:
+    command = cluster.build_command("backup", location, "--follow")
+    with subprocess.Popen(
+        command, env=ENVIRONMENT, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    ) as follower:
+        try:
+            yield
+            assert follower.poll() is None, "`backup --follow` has exited"
+        finally:
+            follower.terminate()
+
+
+def check_restore(source: LocalCluster, binary: Path, location: Path) -> None:
+    """Restores the idle `source` from an archive that follows it, and starts the result."""
+    status = source.run_command("cluster", "status")
+    wait_until(
+        lambda: (
+            int(source.run_command("backup", location, "--list")["ranges"][-1]["last_revision"])
+            >= status["revision"]
+        )
+    )
+    with create_cluster_directory(binary) as restored:
+        result = restored.run_command("restore", location)
+        assert restored.run_command("cluster", "start")["cluster_version"] == status["cluster_version"]
+    print(
+        f"{read_release(binary)} restored {result['offer_count']} offers "
+        f"at cluster version {status['cluster_version']}"
+    )
+
+
+def run_upgrade(upgrade: Upgrade) -> bool:
+    old, new = upgrade.old, upgrade.new
+    status = old.run_command("cluster", "start", "--fault-injection", *upgrade.options.start_options)
+    all_ids = [machine["machine_id"] for machine in status["machines"]]
+    first_ids, other_ids = all_ids[: len(all_ids) // 2], all_ids[len(all_ids) // 2 :]
+    location = old.directory / "backups"
+    with follow_backup(new, location):
+        rolling = upgrade.run_under_load(
+            [
+                ("forward", lambda: upgrade.restart_machines(new, all_ids)),
+                ("back", lambda: upgrade.restart_machines(old, all_ids)),
+                ("forward, the first machines", lambda: upgrade.restart_machines(new, first_ids)),
+            ]
+        )
+        expect_failure(new, "does not support cluster version", "cluster", "finalize-upgrade")
+        is_power_loss_correct, _ = upgrade.run_under_load(
+            [("power loss in the mixed state", upgrade.cycle_power)]
+        )
+        check_restore(old, old.binary, location)
+        finalizing = upgrade.run_under_load(
+            [
+                ("forward, the other machines", lambda: upgrade.restart_machines(new, other_ids)),
+                ("finalize", lambda: new.run_command("cluster", "finalize-upgrade")),
+                ("restart after the finalization", lambda: upgrade.restart_machines(new, all_ids)),
+            ]
+        )
+        assert (
+            new.run_command("cluster", "finalize-upgrade")["cluster_version"] == status["cluster_version"] + 1
+        )
+        check_restore(new, new.binary, location)
+    expect_failure(old, "is too old", "cluster", "restart")
+    expect_failure(old, "is too old", "backup", location, "--list")
+    return is_power_loss_correct and all(rolling + finalizing)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("old_binary", type=Path)
+    parser.add_argument("new_binary", type=Path, help="must support the next cluster version")
+    parser.add_argument("--scale", type=float, default=1.0)
+    parser.add_argument("--feed-count", type=int, default=300)
+    parser.add_argument("--load-s", type=float, default=60, help="time for posting the book before each run")
+    parser.add_argument("--step-s", type=float, default=30, help="time under load for each step")
+    parser.add_argument("start_options", nargs="*", help="such as: -- --machines 5 --stripes 2")
+    options = parser.parse_intermixed_args()
+    # The new binary can stop the cluster at either version.
+    with create_cluster_directory(options.new_binary) as new:
+        old = LocalCluster(options.old_binary.absolute(), new.directory)
+        sys.exit(0 if run_upgrade(Upgrade(old, new, options)) else 1)
+
+
+if __name__ == "__main__":
+    main()
