@@ -2,6 +2,7 @@
 //!
 //! See `journal/bugs/silent-name-server.md`.
 
+mod delayed_ack;
 mod resolver;
 
 use std::io;
@@ -12,6 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::net::TcpStream;
 
+pub use self::delayed_ack::DelayedAckStream;
 pub use self::resolver::resolve_host;
 
 /// The connection attempt delay of RFC 8305.

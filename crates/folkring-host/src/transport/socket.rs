@@ -11,7 +11,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use folkring_tcp::{ATTEMPT_DELAY, connect_to_any, resolve_host};
+use folkring_tcp::{ATTEMPT_DELAY, DelayedAckStream, connect_to_any, resolve_host};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustix::io::Errno;
@@ -163,12 +163,12 @@ fn set_tcp_option(stream: &TcpStream, option: libc::c_int, value: libc::c_int) {
     unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, option, (&raw const value).cast(), length) };
 }
 
-fn configure_tcp(stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
+fn configure_tcp(stream: TcpStream) -> io::Result<BufReader<DelayedAckStream>> {
     stream.set_nodelay(true)?;
     select_congestion_control(&stream);
     shorten_retransmission_timeout(&stream);
     limit_peer_silence(&stream, ACKNOWLEDGEMENT_TIMEOUT)?;
-    Ok(BufReader::with_capacity(TLS_READ_BUFFER_BYTES, stream))
+    Ok(BufReader::with_capacity(TLS_READ_BUFFER_BYTES, DelayedAckStream(stream)))
 }
 
 /// Registers `descriptor` with the runtime for `interest` only.
