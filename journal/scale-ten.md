@@ -6,3 +6,64 @@
 2. At scale 7 the tick settled at 23 ms, although no role was saturated. What do shorter ticks gain, where a packet takes 100 us?
 
 Two hundred servers are the largest cluster that the target allows, and the cost model needs all of them.
+
+## The first cluster
+
+The servers were `e0fbd5f0`, built with `--release`, in the automatic layout: five stripes, three cache partitions, 15 proxies, nine storage groups and 41 write gateways. The load came from 48 generators
+with four cores. Each run is `folkring.toml` for 22 s with one burst, on the same cluster, and a patch let the leader change its tick between the runs. None had a violation. Times are in ms and stall-free.
+
+| Tick | p50 | p99 | p50 of the burst's second | Leader: busy %, packets/s | Log server: busy %, packets/s | p99 of `admission` |
+|---|---|---|---|---|---|---|
+| Derived: 23 | 74 | 221 | 142 | 57, 2,900 | 47, 2,800 | 7 |
+| 12 | 74 | 240 | 97 | 72, 4,400 | 59, 4,200 | 57 |
+| 8 | 93 | 373 | 124 | Replaced during the run | 68, 5,500 | 150 |
+
+**A shorter tick alone gains nothing,** against our guess. What it saves in waiting, the leader and the log servers lose in the tunnel, which takes 31 to 46% of their cores. In the first run, Folkring's own code took
+23% of the leader, 16% of a log server, 19% of a proxy and 31% of a storage machine, and no function took more than 4%. So the packets had to go first. The tunnel also adds about 550 packets/s to every machine of a cluster of this size.
+
+## Which packets are unnecessary
+
+| Kind | How we knew | Change |
+|---|---|---|
+| TCP acknowledgements | A log server had 2,800 packets/s for about 1,700 messages. Two sockets on one host showed one acknowledgement per message on a one-way link, and none on a two-way link. | `TCP_QUICKACK` is cleared after each read, which gave 0.5 per message at every size up to 25 KB. |
+| Entries for late sources | The leader proposed 56 to 67 entries/s at 42 to 50 ticks/s. Each costs about 500 messages in the cluster. | At the carriers and the leader, late work joins the next tick while a regular source will bring one. |
+| Stable revisions | A gateway received 112 messages/s for 70 entries. The top relay forwarded the stable revision of the first stripe's part, 2 ms before the entry itself. | It waits for the entry, for at most half a tick. |
+| Acknowledgements of the stream | Each subscriber sent 21 to 26 per second, because it assumed 128 hidden bytes for every transaction of the whole entry. | Only a subscriber to a slice or a projection assumes them, and only for its stripe's share. |
+
+Leaving the input unread with `MSG_PEEK` would suppress more acknowledgements, but the kernel's timer sends one after 40 ms anyway, so it gains nothing at these ticks. We did not consider UDP: on an
+ordinary network it would give up the kernel's segmentation offload.
+
+## The second cluster: each change alone
+
+Another 200 servers and 42 generators ran five runs of 18 s with two bursts each. Each row adds one change to the row above, through a switch in the same build. The first run had a generator that was seconds behind, and
+the hosts' noise varied between the runs, so the counts are more reliable than the times.
+
+| Change | Tick | Entries/s | Log server's packets per entry | p50 | p99 | p50 of the bursts | Writes that waited for credits |
+|---|---|---|---|---|---|---|---|
+| None, except fewer acknowledgements of parts | 24 | 62 | 48 | 84 | 243 | 89, 93 | 35,000 |
+| Delayed TCP acknowledgements | 20 | 67 | 46 | 72 | 257 | 98, 122 | 550,000 |
+| The leader gives late sources no entry | 24 | 44 | 61 | 82 | 391 | 119, 210 | 683,000 |
+| Replicas at a niceness of 10 | 18 | Not comparable: a new leader | | 65 | 200 | 101, 94 | 449,000 |
+| A fixed tick | 15 | 71 | 48 | **55** | **136** | 65, 66 | 14,000 |
+
+- The delayed acknowledgements saved less than two sockets had promised: 4% per entry in a log server's packets, which include the tunnel's own. Its time in the tunnel fell from 31 to 28%.
+- Without the extra entries, a tick of 15 ms costs the leader what one of 20 did. By itself the change made latency no better, because the derived tick grew again.
+- Deferring late work everywhere failed two scenarios. At the proxies too, it took the slowest request of a quiet second from 61 to 92 ms. On a saturated inline leader, one seed's cancel p99 rose to 497 ms. So only stripes have it.
+- The niceness was a wrong guess, and is not kept. `durability` follows the tick in all five runs, and a trace showed that a machine log reports 1 ms after its last part has arrived.
+- The derived tick was too long because it equals an entry's latency, and stripes double the hops of that. So they now count as a pipeline of two entries.
+
+### An entry's way at a tick of 15 ms
+
+A patch logged every message with the leader's clock. These are the ms since the first follower sent the entry, to which the leader's own hop adds about 1.5.
+
+| Event | p50 | p90 | p99 |
+|---|---|---|---|
+| A log server has the order | 0.9 | 2.5 | 12.5 |
+| It has sent its parts | 1.7 | 3.3 | 7.8 |
+| A machine log has all five parts | 4.3 | 8.5 | 23.2 |
+| It has synced them and reported | 5.3 | 9.6 | 21.5 |
+| Its log server has merged the reports | 8.1 | 13.5 | 24.9 |
+| The leader has sent the verdicts | 11.8 | 17.0 | 23.0 |
+| A feed gateway has the entry, which the next one confirms | 28.2 | 40.0 | 100.5 |
+
+Each hop takes 1 to 2 ms, and an idle round trip 1.3. So this stage has no slack left, other than its number of hops.

@@ -130,6 +130,7 @@ impl Carrier {
                 context.send_message(carrier, Message::Stripe(StripeMessage::BodiesSynced(names)));
             }
         }
+        self.barrier.defers_late_work = true;
         if self.barrier.try_release(context, !self.ready.is_empty()) {
             let tick = self.barrier.get_tick(context);
             for (leader, bodies) in std::mem::take(&mut self.ready) {

@@ -83,9 +83,12 @@ struct TickSource {
     miss_count: u8,
 }
 
-/// Decides when a proxy or the leader passes on what it has collected.
+/// Decides when a proxy, a carrier or the leader passes on what it has collected.
 #[derive(Default)]
 pub struct TickBarrier {
+    /// Makes late work join the next tick unless that is overdue. It is set on stripes, where each entry costs every consumer
+    /// a message from every stripe. Elsewhere it would only lengthen the tail. See `journal/scale-ten.md`.
+    pub defers_late_work: bool,
     sources: FxHashMap<NodeId, TickSource>,
     /// The tick that a source last advanced to, and when.
     tick: u64,
@@ -140,6 +143,11 @@ impl TickBarrier {
         self.released_tick.wrapping_sub(tick) <= MAX_LATE_TICKS
     }
 
+    fn expects_next_tick(&self) -> bool {
+        let is_regular = |source: &&TickSource| source.consecutive_count >= MIN_CONSECUTIVE_TICKS;
+        self.sources.values().filter(is_regular).any(|source| source.last_tick == self.released_tick)
+    }
+
     /// Returns whether to release the collected work now. Call it on every poll.
     pub fn try_release(&mut self, context: &mut Context, has_work: bool) -> bool {
         let is_released = has_work && self.is_complete(context) && self.try_acquire(context);
@@ -168,7 +176,9 @@ impl TickBarrier {
     fn try_acquire(&mut self, context: &mut Context) -> bool {
         let interval = context.get_tick_length();
         if self.is_late(self.tick) {
-            return self.late_pacer.try_acquire(context, interval * 3 / 2);
+            let is_due = !(self.defers_late_work && self.expects_next_tick())
+                || context.is_due(self.released_deadline + interval * 3 / 4);
+            return is_due && self.late_pacer.try_acquire(context, interval * 3 / 2);
         }
         let is_acquired = self.tick_pacer.try_acquire(context, interval / 2);
         if is_acquired {
@@ -203,7 +213,11 @@ mod tests {
 
     /// Each arrival is `(time_ms, source, tick)`. Sources 1 and 2 count as regular. Returns the time of each release.
     fn list_release_times(arrivals: &[(u64, u32, u64)]) -> Vec<u64> {
-        let (context, mut barrier) = (&mut build_network_context(), TickBarrier::default());
+        run_barrier(TickBarrier::default(), arrivals)
+    }
+
+    fn run_barrier(mut barrier: TickBarrier, arrivals: &[(u64, u32, u64)]) -> Vec<u64> {
+        let context = &mut build_network_context();
         let mut has_work = false;
         let is_release_time = |&time_ms: &u64| {
             context.now = Instant(time_ms * 1_000);
@@ -241,11 +255,22 @@ mod tests {
         }
     }
 
+    const LATE_ARRIVALS: [(u64, u32, u64); 7] =
+        [(0, 1, 100), (0, 2, 100), (8, 1, 101), (13, 2, 101), (16, 1, 102), (21, 2, 102), (24, 1, 103)];
+
     #[test]
     fn late_source_gets_its_own_release_but_not_in_consecutive_ticks() {
-        let arrivals =
-            [(0, 1, 100), (0, 2, 100), (8, 1, 101), (13, 2, 101), (16, 1, 102), (21, 2, 102), (24, 1, 103)];
-        assert_eq!(list_release_times(&arrivals), [0, 12, 13, 20, 28]);
+        assert_eq!(list_release_times(&LATE_ARRIVALS), [0, 12, 13, 20, 28]);
+    }
+
+    #[test]
+    fn deferred_work_joins_the_next_tick_unless_that_is_overdue_or_not_expected() {
+        let list_times = |arrivals| {
+            run_barrier(TickBarrier { defers_late_work: true, ..TickBarrier::default() }, arrivals)
+        };
+        assert_eq!(list_times(&LATE_ARRIVALS), [0, 12, 20, 28]);
+        assert_eq!(list_times(&LATE_ARRIVALS[..4]), [0, 12, 18]);
+        assert_eq!(list_times(&[(0, 3, 100), (5, 4, 100)]), [0, 5]);
     }
 
     #[test]

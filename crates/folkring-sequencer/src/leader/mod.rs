@@ -221,6 +221,7 @@ impl Leader {
         consensus.set_overloaded(self.credits.is_overloaded(), self.credits.has_scarce_credits());
         if consensus.can_propose() {
             let needs_entry = self.verdicts.needs_entry(consensus.log().get_last_index() + 1);
+            self.entry_barrier.defers_late_work = !context.map().wide().stripes.is_empty();
             if self.entry_barrier.try_release(context, needs_entry) {
                 self.propose_entry(context, consensus, EntryHeader::default());
             }
