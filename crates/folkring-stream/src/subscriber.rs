@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 
 use folkring_book::Revision;
 use folkring_role::{Context, Pacer};
-use folkring_wire::batch::{CommittedBatch, Control, LogGeneration, Position};
+use folkring_wire::batch::{CommittedBatch, Control, LogGeneration, Position, Projection};
 use folkring_wire::map::{LogSource, SlotSet};
 use folkring_wire::stream::{PublisherMessage, SubscriberMessage};
 use folkring_wire::{Instant, Message, NodeId, ShardId};
@@ -27,6 +27,7 @@ use crate::{LeaderTracker, Tail};
 
 const PREFERRED: usize = 0;
 const ALTERNATE: usize = 1;
+const MAX_USUAL_TRANSACTION_BYTES: usize = 128;
 
 /// What to do when the sources no longer hold the next batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,8 +95,10 @@ pub struct Subscriber {
     catch_up_upstream: Option<(NodeId, Instant)>,
     leader: LeaderTracker,
     acknowledge_pacer: Pacer,
-    /// The estimated size of the batches that the consumer has taken since the last acknowledgement.
+    /// The size of the batches that the consumer has taken since the last acknowledgement.
     consumed_bytes: usize,
+    /// About how many transactions the source has in those batches.
+    consumed_transaction_count: usize,
     last_id: u64,
     /// Empty unless this node follows a striped log without a relay.
     stripes: Stripes,
@@ -137,6 +140,7 @@ impl Subscriber {
             leader: LeaderTracker::default(),
             acknowledge_pacer: Pacer::default(),
             consumed_bytes: 0,
+            consumed_transaction_count: 0,
             last_id: context.incarnation,
             stripes: Stripes::default(),
             is_inner: false,
@@ -184,9 +188,13 @@ impl Subscriber {
     pub fn take_event(&mut self) -> Option<StreamEvent> {
         let event = self.events.pop_front()?;
         if let StreamEvent::Batch(batch) = &event {
-            // The publisher's window counts whole batches, of which a slice shows only the transaction count.
-            self.consumed_bytes +=
-                batch.count_bytes() + 128 * (batch.position.revision.0 - batch.previous.revision.0) as usize;
+            let transaction_count = (batch.position.revision.0 - batch.previous.revision.0) as usize;
+            let part_count = match batch.control {
+                Some(Control::Part(stripe_ids)) => stripe_ids.iter().count().max(1),
+                _ => 1,
+            };
+            self.consumed_bytes += batch.count_bytes();
+            self.consumed_transaction_count += transaction_count / part_count;
         }
         Some(event)
     }
@@ -544,14 +552,29 @@ impl Subscriber {
         self.links[link_index] = Some(link);
     }
 
+    /// Whether a source holds more of each entry than it sends.
+    fn has_wider_source(&self, context: &Context) -> bool {
+        let get_role = |node_id| Some(context.map().nodes.get(&node_id)?.role);
+        let projection = get_role(context.node_id).filter(|role| role.receives_projection());
+        let projection = projection.map_or(Projection::Whole, Projection::from_role);
+        let is_wider = |link: &Link| get_role(link.source).map(Projection::from_role) > Some(projection);
+        self.slots.is_some() || self.links.iter().flatten().any(is_wider)
+    }
+
     fn send_acknowledgements(&mut self, context: &mut Context) {
         let is_periodic = self.acknowledge_pacer.poll_periodic(context, context.settings.stream_timeout());
         let index = match self.events.front() {
             Some(StreamEvent::Batch(batch)) => batch.previous.index,
             _ => self.get_index(),
         };
-        if is_periodic || self.consumed_bytes >= context.settings.stream_window_bytes / 4 {
-            self.consumed_bytes = 0;
+        // A source's window counts its own batches, of which a slice or a projection shows only the transaction count.
+        let omitted_bytes = MAX_USUAL_TRANSACTION_BYTES * self.consumed_transaction_count;
+        let threshold = context.settings.stream_window_bytes / 4;
+        if is_periodic
+            || self.consumed_bytes >= threshold
+            || self.consumed_bytes + omitted_bytes >= threshold && self.has_wider_source(context)
+        {
+            (self.consumed_bytes, self.consumed_transaction_count) = (0, 0);
             for link in self.links.iter().flatten() {
                 let message = SubscriberMessage::Acknowledge { subscription_id: link.subscription_id, index };
                 context.send_message(link.source, Message::FromSubscriber(message));

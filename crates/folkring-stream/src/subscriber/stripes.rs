@@ -20,7 +20,7 @@ const FALLBACK_TIMEOUT_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Stripes {
-    subscribers: BTreeMap<StripeId, Subscriber>,
+    pub(super) subscribers: BTreeMap<StripeId, Subscriber>,
     /// The map version from which `subscribers` was derived.
     map_version: Option<u64>,
     /// When any log server last responded.
@@ -131,9 +131,9 @@ impl Subscriber {
             return false;
         }
         self.poll_fetch(context);
-        let event_count = self.events.len();
+        let progress = (self.events.len(), self.stable_revision);
         self.merge_stripes(context);
-        if self.events.len() > event_count {
+        if (self.events.len(), self.stable_revision) != progress {
             context.request_poll(context.now);
         }
         self.stripes.iter_mut().for_each(|stripe| stripe.poll(context));
@@ -180,7 +180,7 @@ impl Subscriber {
         }
     }
 
-    fn merge_stripes(&mut self, context: &mut Context) {
+    pub(super) fn merge_stripes(&mut self, context: &mut Context) {
         // Parts that stay queued are not acknowledged, which stops their sources at the window.
         let count_bytes =
             |event: &_| if let StreamEvent::Batch(batch) = event { batch.count_bytes() } else { 0 };
@@ -222,9 +222,16 @@ impl Subscriber {
             }
         }
         let Some(position) = self.position else { return };
+        // A relay would send the stable revision of an entry's first part to all of its subscribers, just before the entry.
+        let is_entry_imminent = self
+            .stripes
+            .blocked_since
+            .is_some_and(|time| !context.is_due(time + context.get_gather_timeout()));
         for stripe in self.stripes.subscribers.values() {
             // One generation has only one log.
-            if LogGeneration::from_index(stripe.get_index()) == LogGeneration::from_index(position.index) {
+            if LogGeneration::from_index(stripe.get_index()) == LogGeneration::from_index(position.index)
+                && !is_entry_imminent
+            {
                 self.stable_revision =
                     self.stable_revision.max(stripe.stable_revision.min(position.revision));
             }

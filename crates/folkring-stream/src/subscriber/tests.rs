@@ -1,6 +1,7 @@
 use folkring_role::Action;
 use folkring_test_support::build_context;
-use folkring_wire::{Role, Settings};
+use folkring_wire::map::StripeId;
+use folkring_wire::{ClusterMap, Role, Settings};
 
 use super::*;
 
@@ -53,4 +54,57 @@ fn current_alternate_stays_until_the_preferred_source_has_caught_up() {
         receive_heartbeat(&mut subscriber, context, PREFERRED, build_position(preferred_end));
         assert_eq!(subscriber.links[ALTERNATE].is_some(), has_alternate, "{alternate_end}, {preferred_end}");
     }
+}
+
+/// Takes 100 batches of 3,000 transactions each, and counts the acknowledgements after the first.
+fn count_acknowledgements(source_role: Role, control: Option<Control>) -> usize {
+    let context = &mut build_context(Role::Gateway, Settings::default());
+    let mut map = ClusterMap { version: 2, ..ClusterMap::clone(context.map()) };
+    let source = map.list_nodes(Role::Sequencer).next().unwrap();
+    map.nodes.get_mut(&source).unwrap().role = source_role;
+    map.nodes.get_mut(&context.node_id).unwrap().role = Role::FRAME_RELAY;
+    context.update_map(&map.into());
+    let mut subscriber = Subscriber::new(context, Some(build_position(0)), None, GapPolicy::Skip);
+    subscriber.ensure_link(context, PREFERRED, LogSource::Relay(source), false);
+    subscriber.send_acknowledgements(context);
+    context.drain_actions().for_each(drop);
+    for index in 0..100 {
+        let [previous, position] = [index, index + 1]
+            .map(|index| Position { revision: Revision(3_000 * index), ..build_position(index) });
+        let transactions = vec![0; 25_000].into();
+        let batch =
+            CommittedBatch { previous, position, log_time: 0, control: control.clone(), transactions };
+        subscriber.accept_batches(context, vec![batch]);
+        subscriber.take_event();
+        subscriber.send_acknowledgements(context);
+    }
+    context.drain_actions().count()
+}
+
+#[test]
+fn acknowledgements_follow_the_bytes_that_the_source_holds() {
+    let part = Control::Part((0..5).map(StripeId).collect());
+    assert_eq!(count_acknowledgements(Role::Sequencer, None), 16);
+    assert_eq!(count_acknowledgements(Role::Sequencer, Some(part)), 4);
+    assert_eq!(count_acknowledgements(Role::FRAME_RELAY, None), 1);
+}
+
+#[test]
+fn stable_revision_of_a_first_part_waits_for_the_other_parts_for_half_a_tick() {
+    let context = &mut build_context(Role::Gateway, Settings::default());
+    let [previous, position] =
+        [5, 6].map(|index| Position { revision: Revision(index), ..build_position(index) });
+    let mut subscriber = Subscriber::new(context, Some(previous), None, GapPolicy::Skip);
+    let mut stripes = [(); 2].map(|()| Subscriber::new(context, Some(previous), None, GapPolicy::Skip));
+    let control = Some(Control::Part([0, 1].map(StripeId).into_iter().collect()));
+    let part = CommittedBatch { previous, position, log_time: 0, control, transactions: Default::default() };
+    stripes[0].accept_batches(context, vec![part]);
+    stripes[0].stable_revision = previous.revision;
+    subscriber.stripes.subscribers = (0..).map(StripeId).zip(stripes).collect();
+    subscriber.merge_stripes(context);
+    assert_eq!(subscriber.stable_revision(), Revision(0));
+
+    context.now = context.now + context.get_gather_timeout();
+    subscriber.merge_stripes(context);
+    assert_eq!(subscriber.stable_revision(), previous.revision);
 }
