@@ -101,6 +101,6 @@ impl Proxy {
             }
             tally.created_count += 1;
         }
-        self.submitter.add_candidate_or_rival(context, request);
+        self.submitter.add_candidate_or_rival(context, &mut self.responder.pool, request);
     }
 }

@@ -29,9 +29,11 @@ mod submitter;
 mod tests;
 mod validator;
 mod verdicts;
+mod waiting;
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use folkring_book::{Refusal, Revision, WriteResult};
 
 use folkring_cache::{Cache, LogFollower};
@@ -43,7 +45,7 @@ use folkring_wire::batch::{LogGeneration, Position};
 use folkring_wire::credit::Grant;
 use folkring_wire::message::Origin;
 use folkring_wire::status::RoleStatus;
-use folkring_wire::task::{Response, Task, take_submission};
+use folkring_wire::task::{Response, Task};
 use folkring_wire::validation::BatchName;
 use folkring_wire::{Instant, Message, NodeId};
 
@@ -167,13 +169,7 @@ impl Proxy {
         }
     }
 
-    fn handle_submit(
-        &mut self,
-        context: &mut Context,
-        origin: Origin,
-        sequence: u64,
-        mut submissions: &[u8],
-    ) {
+    fn handle_submit(&mut self, context: &mut Context, origin: Origin, sequence: u64, submissions: Bytes) {
         match self.last_submits.get(&origin) {
             Some(&(last_sequence, _)) if sequence <= last_sequence => {
                 return context.count_event("proxy_duplicate_submits");
@@ -187,10 +183,11 @@ impl Proxy {
                 .retain(|_, (_, time)| context.now < *time + context.settings.request_timeout() * 12),
         }
         self.last_submits.insert(origin, (sequence, context.now));
-        while !submissions.is_empty() {
-            let mut request = self.responder.pool.take_request();
-            let ticket = take_submission(&mut submissions, &mut request.task, &mut request.spare_legs);
-            request.reply_to = Some((origin, ticket));
+        let mut rest = &submissions[..];
+        while !rest.is_empty() {
+            let submission = submissions.slice_ref(rest);
+            let (mut request, ticket) = self.responder.pool.decode_request(&mut rest);
+            (request.submission, request.reply_to) = (submission, Some((origin, ticket)));
             self.admit_request(context, request);
             if self.unvalidated.len() == lookup::PREFETCH_GROUP_SIZE {
                 self.look_up_requests(context);
@@ -259,7 +256,12 @@ impl Proxy {
         match request.apply_controls(map.controls(), decision) {
             Decision::Certify => self.submit_candidate(context, request),
             Decision::CertifyRejection { rejection, is_permanent } => {
-                self.submitter.add_candidate(context, request, Some((rejection, is_permanent)));
+                self.submitter.add_candidate(
+                    context,
+                    &mut self.responder.pool,
+                    request,
+                    Some((rejection, is_permanent)),
+                );
             }
             // A stored result needs no verdict, but only the leader can rule out a revocation that this map lacks.
             Decision::Respond(Response::Write(WriteResult::Committed(_)))
@@ -316,7 +318,7 @@ impl RoleMachine for Proxy {
                 self.submitter.divider.record_demand(context.now, origin.gateway, demand);
                 self.barrier.record_arrival(context, from, tick);
                 (self.is_tick_unused, self.submitter.tick) = (false, self.barrier.get_tick(context));
-                self.handle_submit(context, origin, sequence, &submissions);
+                self.handle_submit(context, origin, sequence, submissions);
             }
             Message::ProbePath { origin, tag } => {
                 // A standby proxy awaits no verdicts, so only its log shows that the leader is silent.
@@ -421,13 +423,13 @@ impl RoleMachine for Proxy {
         self.awaiting_log.first().inspect(|&&(_, deadline)| context.request_poll(deadline));
         self.send_due_batch(context);
         self.submitter.poll(context);
-        for batch in std::mem::take(&mut self.submitter.abandoned) {
+        for mut batch in std::mem::take(&mut self.submitter.abandoned) {
             context.request_poll(context.now);
-            batch
-                .writers
-                .into_iter()
-                .chain(batch.rivals.requests)
-                .for_each(|request| self.add_to_backlog(context, request));
+            while let Some(mut request) = batch.writers.take_request(&mut self.responder.pool) {
+                request.may_have_committed |= batch.may_have_committed;
+                self.add_to_backlog(context, request);
+            }
+            batch.rivals.requests.into_iter().for_each(|request| self.add_to_backlog(context, request));
             batch.readers.into_iter().for_each(|request| self.start_attempt(context, request, true));
         }
         self.validator.poll(context, self.commit_revision);

@@ -11,7 +11,7 @@ use folkring_wire::validation::Check;
 use smallvec::SmallVec;
 
 use crate::Proxy;
-use crate::request::{Observation, Request, prefetch_requests};
+use crate::request::{Observation, Request};
 
 /// Requests whose offers are prefetched together.
 pub(crate) const PREFETCH_GROUP_SIZE: usize = 32;
@@ -115,7 +115,12 @@ impl Proxy {
             // A client can name any version, and a partition must not wait for one that never commits.
             let named_revision = compute_required_revision(&request).min(self.commit_revision);
             let required_revision = request.min_revision.max(named_revision);
-            if self.partitions.enqueue_request(&context.settings, request, required_revision) {
+            if self.partitions.enqueue_request(
+                &context.settings,
+                &mut self.responder.pool,
+                request,
+                required_revision,
+            ) {
                 self.partitions.start_round(context, self.earlier_commit_revisions[1]);
             }
         }
@@ -126,11 +131,8 @@ impl Proxy {
     /// Decides the requests of the complete rounds. After the last round of a tick, it sends the batch to the leader.
     pub(crate) fn finish_partition_rounds(&mut self, context: &mut Context) {
         while let Some((mut round, is_tick_complete)) = self.partitions.take_complete_round(context) {
-            let (mut requests, mut answers) =
-                (std::mem::take(&mut round.requests).into_iter(), round.read_answers());
-            while let Some(mut request) = requests.next() {
-                prefetch_requests(requests.as_slice());
-                self.responder.pool.lend_observations(&mut request);
+            let (mut requests, mut answers) = (std::mem::take(&mut round.requests), round.read_answers());
+            while let Some(mut request) = requests.take_request(&mut self.responder.pool) {
                 answers.observe_request(&context.settings, &mut request);
                 let is_behind =
                     |answer: &Observation| answer.revision < request.min_revision && !answer.is_missing();
@@ -159,7 +161,6 @@ impl Proxy {
             context.count_event("proxy_cache_waits");
             return self.awaiting_log.push((request, context.now + context.get_min_hedge_delay()));
         }
-        self.responder.pool.lend_observations(&mut request);
         request.observe_cache(&context.settings, cache);
         let has_cache = cache.is_some();
         self.finish_lookup(context, request, has_cache);

@@ -2,7 +2,7 @@
 //!
 //! A part goes to one copy, and to the next if that one refuses or is late. A check that no copy answers stays missing, and a
 //! shard then answers it. The answers stay encoded until the round is complete. Each request then takes its own and is
-//! decided at once, while its memory is in the CPU's cache. See `journal/cache-partitions.md`.
+//! decided at once. See `journal/cache-partitions.md`.
 
 mod routes;
 
@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use folkring_book::Revision;
+use folkring_book::store::prefetch_address;
 use folkring_cache::{CheckWriter, take_answer};
 use folkring_role::Context;
 use folkring_wire::batch::Position;
@@ -20,10 +21,14 @@ use smallvec::SmallVec;
 
 use self::routes::{Attempts, Routes};
 use crate::allocate_batch_name;
+use crate::pool::RequestPool;
 use crate::request::{Observation, Request, RequestState};
+use crate::waiting::WaitingRequests;
 
 /// Bounds the size of a reply and the time that a cache spends on one message.
 const MAX_ROUND_REQUESTS: usize = 2_048;
+/// The CPU does not follow the reads of many replies in turn.
+const PREFETCH_BYTES: usize = 256;
 
 #[derive(Default)]
 struct PartBuilder {
@@ -41,7 +46,7 @@ enum Part {
 }
 
 pub(crate) struct Round {
-    pub(crate) requests: Vec<Request>,
+    pub(crate) requests: WaitingRequests,
     /// An index into `parts` for each slot.
     partition_indexes: Arc<[u8]>,
     parts: Vec<Part>,
@@ -59,7 +64,7 @@ pub(crate) struct RoundAnswers<'a> {
 #[derive(Default)]
 pub(crate) struct PartitionLookups {
     routes: Routes,
-    queue: Vec<Request>,
+    queue: WaitingRequests,
     /// By partition, for the requests of `queue`.
     builders: Vec<PartBuilder>,
     rounds: BTreeMap<BatchName, Round>,
@@ -82,6 +87,7 @@ impl PartitionLookups {
     pub(crate) fn enqueue_request(
         &mut self,
         settings: &Settings,
+        pool: &mut RequestPool,
         request: Request,
         required_revision: Revision,
     ) -> bool {
@@ -102,7 +108,7 @@ impl PartitionLookups {
                 builder.awaited_revision = builder.awaited_revision.max(awaited_revision);
             },
         );
-        self.queue.push(request);
+        self.queue.push_request(pool, request);
         self.queue.len() == MAX_ROUND_REQUESTS
     }
 
@@ -140,8 +146,7 @@ impl PartitionLookups {
                 min_revision,
             ))
         });
-        let (parts, next_queue) = (parts.collect(), Vec::with_capacity(self.queue.len()));
-        let requests = std::mem::replace(&mut self.queue, next_queue);
+        let (parts, requests) = (parts.collect(), std::mem::take(&mut self.queue));
         let partition_indexes = self.routes.partition_indexes.clone();
         self.rounds.insert(name, Round { requests, partition_indexes, parts, started_at: context.now });
         context.count_event("proxy_partition_rounds");
@@ -216,6 +221,7 @@ impl RoundAnswers<'_> {
             |check| {
                 let (reply, answers) =
                     self.replies[usize::from(self.partition_indexes[check.slot().index()])].as_mut()?;
+                prefetch_address(answers.as_ptr().wrapping_add(PREFETCH_BYTES));
                 let answer = take_answer(answers, &check)?;
                 Some(Observation { answer, revision: reply.revision, log_time: reply.log_time })
             },

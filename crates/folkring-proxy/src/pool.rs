@@ -1,64 +1,37 @@
-//! Reuses the memory of finished requests.
-//!
-//! A tick allocates about a thousand requests whose memory has left the CPU's cache, and an allocator's free list takes one
-//! miss after the other. A stack can be prefetched, and it gives the next request the memory of one that was just rejected.
+//! Reuses the memory of the last finished requests, which is still in the CPU's cache.
 
 use folkring_book::limits::MAX_LEG_COUNT;
-use folkring_book::store::prefetch_address;
 use folkring_wire::Instant;
-use folkring_wire::task::Task;
+use folkring_wire::task::{Task, take_submission};
 
-use crate::request::{Observation, Request, RequestState, prefetch_values};
+use crate::lookup::PREFETCH_GROUP_SIZE;
+use crate::request::{Request, RequestState};
 
-/// The requests of several ticks. They take at most 22 MB.
-const MAX_SPARE_COUNT: usize = 8_192;
+const MAX_SPARE_COUNT: usize = 2 * PREFETCH_GROUP_SIZE;
 
 #[derive(Default)]
-pub(crate) struct RequestPool {
-    requests: Vec<Request>,
-    /// Empty vectors.
-    observations: Vec<Vec<Observation>>,
-}
+pub(crate) struct RequestPool(Vec<Request>);
 
 impl RequestPool {
-    /// The result has the task of an earlier request.
+    /// The result is like that of [`RequestState::new`].
     #[inline]
     pub(crate) fn take_request(&mut self) -> Request {
-        let mut following = self.requests.iter().rev();
-        following.nth(2).inspect(|request| prefetch_values(&request.spare_legs));
-        following.nth(1).inspect(|request| prefetch_values(std::slice::from_ref::<RequestState>(request)));
-        let request = self.requests.pop();
-        request.unwrap_or_else(|| Box::new(RequestState::new(Task::ReadRevision, None, Instant::NEVER)))
+        self.0.pop().unwrap_or_else(|| Box::new(RequestState::new(Task::ReadRevision, None, Instant::NEVER)))
     }
 
-    /// Call it before the observations of `request` are replaced.
+    /// Returns a request with the task of the first submission in `bytes`, and its ticket.
     #[inline]
-    pub(crate) fn lend_observations(&mut self, request: &mut RequestState) {
-        if request.observations.capacity() == 0
-            && let Some(observations) = self.observations.pop()
-        {
-            request.observations = observations;
-            if let Some(next) = self.observations.iter().nth_back(1) {
-                let start = next.as_ptr().cast::<u8>();
-                (0..2 * size_of::<Observation>())
-                    .step_by(64)
-                    .for_each(|offset| prefetch_address(start.wrapping_add(offset)));
-            }
-        }
+    pub(crate) fn decode_request(&mut self, bytes: &mut &[u8]) -> (Request, u64) {
+        let mut request = self.take_request();
+        let ticket = take_submission(bytes, &mut request.task, &mut request.spare_legs);
+        (request, ticket)
     }
 
     #[inline]
     pub(crate) fn release_request(&mut self, mut request: Request) {
-        let mut observations = std::mem::take(&mut request.observations);
-        if (1..=1 + MAX_LEG_COUNT).contains(&observations.capacity())
-            && self.observations.len() < MAX_SPARE_COUNT
-        {
-            observations.clear();
-            self.observations.push(observations);
-        }
-        if self.requests.len() < MAX_SPARE_COUNT {
+        if self.0.len() < MAX_SPARE_COUNT && request.observations.capacity() <= 2 * MAX_LEG_COUNT {
             request.reset();
-            self.requests.push(request);
+            self.0.push(request);
         }
     }
 }

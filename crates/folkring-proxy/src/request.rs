@@ -1,6 +1,6 @@
 //! The state of a request inside the proxy.
 
-use folkring_book::store::prefetch_address;
+use bytes::Bytes;
 use folkring_book::{Leg, Operation, Refusal, Revision, UnixMillis, UnknownCause, WriteRequest, WriteResult};
 use folkring_cache::Cache;
 use folkring_wire::batch::Position;
@@ -38,6 +38,8 @@ impl Observation {
 
 pub(crate) struct RequestState {
     pub(crate) task: Task,
+    /// Starts with the encoded ticket and `task`. It is empty for an expiry.
+    pub(crate) submission: Bytes,
     /// `None` for an expiry.
     pub(crate) reply_to: Option<(Origin, u64)>,
     pub(crate) deadline: Instant,
@@ -73,32 +75,12 @@ pub(crate) struct RequestState {
 /// Boxed, because it moves through several queues.
 pub(crate) type Request = Box<RequestState>;
 
-#[inline(always)]
-pub(crate) fn prefetch_values<T>(values: &[T]) {
-    let start = values.as_ptr().cast::<u8>();
-    (0..size_of_val(values).div_ceil(64))
-        .for_each(|line_index| prefetch_address(start.wrapping_add(64 * line_index)));
-}
-
-/// Call it with the requests that follow the one in progress. After a round trip, none of them is in the CPU's cache.
-#[inline]
-pub(crate) fn prefetch_requests(following: &[Request]) {
-    following.get(3).inspect(|request| prefetch_values(std::slice::from_ref::<RequestState>(request)));
-    if let Some(request) = following.get(1) {
-        prefetch_values(&request.observations);
-        if let Task::Write(write) = &request.task
-            && let Operation::Propose(proposal) = &write.request.operation
-        {
-            prefetch_values(&proposal.legs);
-        }
-    }
-}
-
 impl RequestState {
     #[inline]
     pub(crate) fn new(task: Task, reply_to: Option<(Origin, u64)>, deadline: Instant) -> Self {
         Self {
             task,
+            submission: Bytes::new(),
             reply_to,
             deadline,
             arrived_at: Instant::default(),
@@ -119,7 +101,7 @@ impl RequestState {
         }
     }
 
-    /// Keeps only the allocation of the legs.
+    /// Keeps only the allocations.
     #[inline]
     pub(crate) fn reset(&mut self) {
         let spare_legs = match &mut self.task {
@@ -129,7 +111,9 @@ impl RequestState {
             }) => std::mem::take(&mut proposal.legs),
             _ => std::mem::take(&mut self.spare_legs),
         };
-        *self = Self { spare_legs, ..Self::new(Task::ReadRevision, None, Instant::NEVER) };
+        let mut observations = std::mem::take(&mut self.observations);
+        observations.clear();
+        *self = Self { spare_legs, observations, ..Self::new(Task::ReadRevision, None, Instant::NEVER) };
     }
 
     /// Replaces the observations with those that `cache` can give.

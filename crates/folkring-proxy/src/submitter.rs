@@ -18,8 +18,10 @@ use folkring_wire::{ClusterMap, Instant, NodeId};
 use self::bodies::{BodySender, build_certify};
 use crate::allocate_batch_name;
 use crate::candidate::CandidateEncoder;
+use crate::pool::RequestPool;
 use crate::request::Request;
 use crate::rivals::Rivals;
+use crate::waiting::WaitingRequests;
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
 /// Bounds the search for a rival while the leader does not answer.
@@ -27,7 +29,9 @@ const MAX_SEARCHED_BATCH_COUNT: usize = 8;
 
 pub(crate) struct Batch {
     /// One per candidate.
-    pub(crate) writers: Vec<Request>,
+    pub(crate) writers: WaitingRequests,
+    /// The batch was sent, and has been abandoned.
+    pub(crate) may_have_committed: bool,
     /// Set when the batch is sent. The verdicts follow from them and the leader's outcomes.
     pub(crate) candidates: bytes::Bytes,
     /// Of each candidate.
@@ -102,7 +106,8 @@ impl Submitter {
 
     pub(crate) fn open_batch(&mut self, context: &Context) -> &mut Batch {
         self.open_batch.get_or_insert_with(|| Batch {
-            writers: Vec::new(),
+            writers: WaitingRequests::with_observations(),
+            may_have_committed: false,
             candidates: Default::default(),
             cursors: Vec::new(),
             readers: Vec::new(),
@@ -112,7 +117,12 @@ impl Submitter {
         })
     }
 
-    pub(crate) fn add_candidate_or_rival(&mut self, context: &mut Context, mut request: Request) {
+    pub(crate) fn add_candidate_or_rival(
+        &mut self,
+        context: &mut Context,
+        pool: &mut RequestPool,
+        mut request: Request,
+    ) {
         if let Some(hash) = request.compute_loop_hash().filter(|_| !request.has_awaited_rival) {
             let batches = self.open_batch.iter_mut().chain(self.sent_batches.values_mut().rev());
             if let Some(batch) =
@@ -123,13 +133,14 @@ impl Submitter {
             }
             self.open_batch(context).rivals.loop_hashes.insert(hash);
         }
-        self.add_candidate(context, request, None);
+        self.add_candidate(context, pool, request, None);
     }
 
     /// Adds the request's candidate, or its `rejection` with whether that is permanent.
     pub(crate) fn add_candidate(
         &mut self,
         context: &mut Context,
+        pool: &mut RequestPool,
         request: Request,
         rejection: Option<(Rejection, bool)>,
     ) {
@@ -146,7 +157,7 @@ impl Submitter {
             }
         }
         let batch = self.open_batch(context);
-        batch.writers.push(request);
+        batch.writers.push_request(pool, request);
         batch.cursors.push(cursor);
         if self.encoder.candidates.byte_count() >= MAX_BATCH_BYTES {
             self.send_batch(context);
@@ -217,7 +228,7 @@ impl Submitter {
     fn abandon_batch(&mut self, context: &mut Context, name: BatchName, mut batch: Batch, was_sent: bool) {
         self.bodies.abandon_body(name);
         context.count_event("proxy_abandoned_batches");
-        batch.writers.iter_mut().for_each(|request| request.may_have_committed |= was_sent);
+        batch.may_have_committed = was_sent;
         self.abandoned.push(batch);
     }
 

@@ -9,7 +9,7 @@ use folkring_wire::task::{Response, Task};
 use folkring_wire::{NodeId, Stage};
 
 use crate::Proxy;
-use crate::request::{Request, prefetch_requests};
+use crate::request::Request;
 
 impl Proxy {
     pub(crate) fn handle_verdicts(&mut self, context: &mut Context, from: NodeId, reply: VerdictBatch) {
@@ -38,9 +38,8 @@ impl Proxy {
         }
         self.responder.update_durability(context, reply.durability);
         let mut verdicts = resolve_verdicts_at(&batch.candidates, &batch.cursors, &reply.outcomes);
-        let mut writers = batch.writers.into_iter();
-        while let Some(mut request) = writers.next() {
-            prefetch_requests(writers.as_slice());
+        let mut writers = batch.writers;
+        while let Some(mut request) = writers.take_request(&mut self.responder.pool) {
             request.stage_times = stage_times;
             request
                 .stage_times
