@@ -48,6 +48,8 @@ pub struct HostedNode {
     candidates: Option<CandidateSource>,
     /// When each unanswered validation part was sent to a target, by round and replica.
     validation_times: BTreeMap<(BatchName, NodeId), u64>,
+    /// Like a real replica, a synthetic one answers when it has a part's `min_revision`. After a refusal, the proxy backs off.
+    waiting_parts: Vec<(NodeId, BatchName, ValidationPart)>,
     /// The last report of each replica on a target.
     report_expander: folkring_stream::ReportExpander,
     durable_revisions: BTreeMap<NodeId, Revision>,
@@ -110,6 +112,7 @@ impl HostedNode {
             requests: build_generator(Role::Gateway)
                 .map(|generator| (generator, layout.list_request_targets(node_id))),
             validation_times: BTreeMap::new(),
+            waiting_parts: Vec::new(),
             report_expander: Default::default(),
             durable_revisions: BTreeMap::new(),
             driver,
@@ -155,6 +158,7 @@ impl HostedNode {
         while let Poll::Ready(1..) = self.inbox.poll_recv_many(task, &mut messages, usize::MAX) {}
         messages.into_iter().for_each(|(from, message)| self.deliver_message(from, message));
 
+        self.answer_waiting_parts();
         self.submit_requests();
         // Health reports are periodic, so the deadline is finite.
         let node_deadline = self.driver.clock.convert_to_instant(self.node.poll().0);
@@ -246,21 +250,20 @@ impl HostedNode {
                 }
             }
             Message::Validate { round, parts } if is_shard() => {
-                let replies = parts.iter().map(|part| self.answer_part(part)).collect();
-                return self.node.context.send_message(from, Message::Validated { round: *round, replies });
+                return self.waiting_parts.extend(parts.drain(..).map(|part| (from, *round, part)));
             }
             _ => {}
         }
         self.node.handle_message(from, message);
     }
 
-    fn answer_part(&self, part: &ValidationPart) -> ValidationReply {
+    fn answer_waiting_parts(&mut self) {
         let (position, log_time) = self.log_end;
-        ValidationReply {
-            replica: part.replica,
-            position,
-            log_time,
-            answers: (position.revision >= part.min_revision).then(|| answer_checks(&part.checks).into()),
+        let is_due = |(.., part): &mut (_, _, ValidationPart)| part.min_revision <= position.revision;
+        for (from, round, part) in self.waiting_parts.extract_if(.., is_due) {
+            let answers = Some(answer_checks(&part.checks).into());
+            let replies = vec![ValidationReply { replica: part.replica, position, log_time, answers }];
+            self.node.context.send_message(from, Message::Validated { round, replies });
         }
     }
 

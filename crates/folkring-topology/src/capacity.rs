@@ -21,7 +21,7 @@ const MAX_OVERCOMMIT: f64 = 1e6;
 const OFFER_BYTES_PER_CORE: f64 = (2_u64 << 30) as f64;
 const BYTES_PER_OFFER: f64 = 200.0;
 /// For each want after the first.
-const BYTES_PER_WANT: f64 = 12.0;
+const BYTES_PER_WANT: f64 = 5.0;
 /// The cores that a node with one thread can use, because the kernel handles its packets on another.
 const SERIAL_CORE_COUNT: usize = 2;
 /// The cores that a gateway, or the replicas of a storage machine, can use.
@@ -133,9 +133,16 @@ impl Model {
         let writer_count =
             plan.write_gateway_count.unwrap_or(costs.build_write_gateway().count_nodes(parallel_budget));
         let reader_count = costs.build_feed_gateway().count_nodes(parallel_budget);
-        let proxy = costs.build_proxy(writer_count);
+        let proxy = costs.build_proxy(writer_count, group_count);
         let proxy_count = proxy.count_nodes(serial_budget).min(costs.compute_max_proxy_count(serial_budget));
-        let proxy_count = plan.proxy_count.unwrap_or(proxy_count.next_multiple_of(ZONE_COUNT));
+        // A proxy uses one stripe and a gateway one proxy, so the busiest of each has the quotient of the counts, rounded up.
+        let divisor = if (ZONE_COUNT..=proxy_count).contains(&width.stripe_count) { width.stripe_count } else { ZONE_COUNT };
+        let proxy_count = plan.proxy_count.unwrap_or(proxy_count.next_multiple_of(divisor));
+        // A write gateway that does not follow the log costs little more than its machine.
+        let writer_count = match plan.write_gateway_count {
+            None if !width.write_gateways_follow_log => writer_count.next_multiple_of(proxy_count),
+            _ => writer_count,
+        };
 
         // Every request waits for these roles, so machines that they share are filled only by about half.
         let commit_utilization = costs.build_sequencer(proxy_count, group_count).sum_utilization(voter_count)

@@ -9,7 +9,7 @@ use folkring_wire::map::{Load, REPLICA_COUNT};
 
 use crate::width::{
     CACHE_COPY_COUNT, CANDIDATE_MEGABYTES_PER_S, LOG_SERVER_LOAD, LOOKUP_LOAD, LOOKUP_MEGABYTES_PER_S,
-    STRIPED_TICK_MS, UNFILTERED_LOOKUP_FACTOR, UNFILTERED_PROXY_FACTOR, Width,
+    PARTITIONED_PROXY_LOAD, PACKETS_PER_PART, STRIPED_TICK_MS, UNFILTERED_GATEWAY_FACTOR, UNFILTERED_LOOKUP_FACTOR, UNFILTERED_PROXY_FACTOR, Width,
 };
 
 /// A third of each budget is kept in reserve, which absorbs a burst of this factor or the loss of one zone.
@@ -21,6 +21,8 @@ const MAX_PACKETS_PER_S: f64 = 3_500.0;
 
 const CPU_S_PER_PACKET: f64 = 100e-6;
 const CPU_S_PER_MEGABYTE: f64 = 6e-3;
+/// The cost of writing a byte to disk, relative to sending it.
+const DISK_BYTE_FACTOR: f64 = 0.5;
 const LOG_MEGABYTES_PER_S: f64 = 2.0;
 /// The projections of the log for proxies and for gateways.
 const CACHE_MEGABYTES_PER_S: f64 = 1.2;
@@ -28,12 +30,12 @@ const GATEWAY_MEGABYTES_PER_S: f64 = 1.1;
 /// What one subscriber receives in the compact encoding.
 const FEED_MEGABYTES_PER_S: f64 = 0.5;
 /// What each want after the first adds to those streams.
-const WANT_MEGABYTES_PER_S: f64 = 0.06;
+const WANT_MEGABYTES_PER_S: f64 = 0.03;
 /// In cores: applying the log to a stale filter or to a cache.
 const FOLLOWING_LOAD: f64 = 0.01;
 /// In cores: the requests at all write gateways, and those that pass their filters at all proxies.
 const WRITE_GATEWAY_LOAD: f64 = 0.5;
-const PROXY_LOAD: f64 = 0.33;
+const PROXY_LOAD: f64 = 0.27;
 /// In cores: encoding the feed.
 const ENCODING_LOAD: f64 = 0.005;
 /// Above scale 1, the clients' messages grow in size rather than in number.
@@ -156,7 +158,7 @@ impl Costs {
 
     /// What a consumer of the stripes does in addition to one subscription.
     fn compute_merge_work(&self) -> Work {
-        self.compute_tick_work(2 * self.width.stripe_count.saturating_sub(1))
+        self.compute_tick_work(self.width.stripe_count.saturating_sub(1)) * PACKETS_PER_PART
     }
 
     fn compute_lookup_work(&self, processing_load: f64) -> Work {
@@ -166,11 +168,12 @@ impl Costs {
 
     pub fn build_write_gateway(&self) -> Job {
         let client_packets = Work::from_packets(2.0 * self.client_messages_per_s);
+        let factor = if self.width.write_gateways_follow_log { 1.0 } else { UNFILTERED_GATEWAY_FACTOR };
         Job {
             repeated: self.compute_tick_work(3)
                 + self.compute_stream_work(GATEWAY_MEGABYTES_PER_S, FOLLOWING_LOAD)
                     * f64::from(self.width.write_gateways_follow_log),
-            divided: client_packets + self.compute_data_work(19.0, WRITE_GATEWAY_LOAD),
+            divided: client_packets + self.compute_data_work(19.0, WRITE_GATEWAY_LOAD) * factor,
         }
     }
 
@@ -184,18 +187,20 @@ impl Costs {
         Job { repeated, divided: feed * self.feed_count }
     }
 
-    pub fn build_proxy(&self, write_gateway_count: usize) -> Job {
+    /// With partitions, a proxy still asks most of `group_count` storage machines about retried ids, in every third tick.
+    pub fn build_proxy(&self, write_gateway_count: usize, group_count: usize) -> Job {
         let Width { stripe_count, partition_count, write_gateways_follow_log } = self.width;
         let mut repeated = self.compute_tick_work(2);
-        let mut divided = self.compute_data_work(9.6, PROXY_LOAD)
+        let load = if partition_count > 0 { PARTITIONED_PROXY_LOAD } else { PROXY_LOAD };
+        let mut divided = self.compute_data_work(9.6, load)
             * if write_gateways_follow_log { 1.0 } else { UNFILTERED_PROXY_FACTOR };
         if stripe_count > 0 {
             repeated = repeated * REPLICA_COUNT as f64;
             divided =
-                divided + self.compute_data_work(CANDIDATE_MEGABYTES_PER_S, 0.0) * (REPLICA_COUNT - 1) as f64;
+                divided + self.compute_data_work(CANDIDATE_MEGABYTES_PER_S, 0.0) * REPLICA_COUNT as f64;
         }
         if partition_count > 0 {
-            repeated = repeated + self.compute_tick_work(2 * partition_count);
+            repeated = repeated + self.compute_tick_work(2 * partition_count + 2 * group_count / 3);
             divided = divided + self.compute_lookup_work(0.0);
         } else {
             repeated = repeated + self.compute_stream_work(CACHE_MEGABYTES_PER_S, FOLLOWING_LOAD);
@@ -231,13 +236,14 @@ impl Costs {
         let partition_count = self.width.partition_count;
         let cache_count = (partition_count * CACHE_COPY_COUNT).div_ceil(REPLICA_COUNT);
         let root_count = root_count * usize::from(self.width.write_gateways_follow_log);
-        let megabytes_per_s = 2.0 * CANDIDATE_MEGABYTES_PER_S
+        let megabytes_per_s = (1.0 + DISK_BYTE_FACTOR) * CANDIDATE_MEGABYTES_PER_S
             + LOG_MEGABYTES_PER_S * compute_slice_share(group_count) * group_count as f64
             + CACHE_MEGABYTES_PER_S
                 * (compute_slice_share(partition_count.max(1)) * cache_count as f64 + root_count as f64)
             + FEED_MEGABYTES_PER_S;
         Job {
-            repeated: self.compute_tick_work(12 + 2 * (group_count + cache_count + root_count + 1)),
+            repeated: self.compute_tick_work(12)
+ + self.compute_tick_work(group_count + cache_count + root_count + 1) * PACKETS_PER_PART,
             divided: self.compute_tick_work(2 * proxy_count)
                 + self.compute_data_work(megabytes_per_s, LOG_SERVER_LOAD + ENCODING_LOAD),
         }

@@ -22,8 +22,8 @@ const NARROWING_FACTOR: f64 = 0.8;
 const MAX_CACHE_BYTES: f64 = (2_560_u64 << 20) as f64;
 /// Of that, what the partitions are planned to fill.
 const CACHE_FILL_FACTOR: f64 = 0.8;
-const CACHE_BYTES_PER_OFFER: f64 = 36.0;
-const CACHE_BYTES_PER_WANT: f64 = 8.0;
+const CACHE_BYTES_PER_OFFER: f64 = 40.0;
+const CACHE_BYTES_PER_WANT: f64 = 3.0;
 /// Caches take at most one in this many of the cluster's cores.
 const CORES_PER_CACHE: usize = 4;
 /// They are in different zones. A proxy asks one, and the other if that is late.
@@ -31,16 +31,21 @@ pub const CACHE_COPY_COUNT: usize = 2;
 
 // The work at scale 1, from which `costs` derives the counts. Loads are in cores.
 /// The candidates that proxies send to the leader, or to the log servers of one zone.
-pub(crate) const CANDIDATE_MEGABYTES_PER_S: f64 = 2.4;
+pub(crate) const CANDIDATE_MEGABYTES_PER_S: f64 = 3.6;
 /// Extracting the keys of those bodies, and building and slicing their transactions.
 pub(crate) const LOG_SERVER_LOAD: f64 = 0.04;
+/// A part, and the share of a delayed acknowledgement.
+pub(crate) const PACKETS_PER_PART: f64 = 1.5;
+/// The requests at all proxies, if those have no cache of their own.
+pub(crate) const PARTITIONED_PROXY_LOAD: f64 = 0.2;
 /// The lookups, with their replies.
-pub(crate) const LOOKUP_MEGABYTES_PER_S: f64 = 3.0;
+pub(crate) const LOOKUP_MEGABYTES_PER_S: f64 = 6.9;
 /// Answering those lookups.
-pub(crate) const LOOKUP_LOAD: f64 = 0.05;
-/// Without the gateways' stale filters, the proxies' work and the lookups grow by these factors.
-pub(crate) const UNFILTERED_PROXY_FACTOR: f64 = 1.8;
-pub(crate) const UNFILTERED_LOOKUP_FACTOR: f64 = 3.2;
+pub(crate) const LOOKUP_LOAD: f64 = 0.025;
+/// Without the gateways' stale filters, their own work, that of the proxies and the lookups grow by these factors.
+pub(crate) const UNFILTERED_GATEWAY_FACTOR: f64 = 1.2;
+pub(crate) const UNFILTERED_PROXY_FACTOR: f64 = 1.35;
+pub(crate) const UNFILTERED_LOOKUP_FACTOR: f64 = 1.6;
 /// With stripes, the tick that the leader derives grows by this much with each unit of scale.
 pub(crate) const STRIPED_TICK_MS: f64 = 2.7;
 
