@@ -171,6 +171,6 @@ fn counts_grow_with_the_load_and_partitions_with_the_size_of_the_offers() {
     assert!((0..2).all(|index| 2 <= at_10[index] && at_10[index] < at_20[index]), "{at_10:?} {at_20:?}");
     assert_eq!(
         [count_parts(100, 1, 16), count_parts(100, 1, 64), count_parts(200, 5, 16)],
-        [[0, 0], [0, 2], [3, 3]]
+        [[0, 0], [0, 0], [3, 0]]
     );
 }

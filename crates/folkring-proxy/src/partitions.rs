@@ -146,7 +146,8 @@ impl PartitionLookups {
                 min_revision,
             ))
         });
-        let (parts, requests) = (parts.collect(), std::mem::take(&mut self.queue));
+        let (parts, next_queue) = (parts.collect(), self.queue.create_successor());
+        let requests = std::mem::replace(&mut self.queue, next_queue);
         let partition_indexes = self.routes.partition_indexes.clone();
         self.rounds.insert(name, Round { requests, partition_indexes, parts, started_at: context.now });
         context.count_event("proxy_partition_rounds");

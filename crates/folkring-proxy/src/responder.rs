@@ -54,6 +54,8 @@ pub(crate) struct Responder {
     buffers: BTreeMap<Origin, (Vec<u8>, StageTimes)>,
     /// The last `sequence` by gateway.
     sequences: BTreeMap<NodeId, u64>,
+    /// The capacity of a new buffer, which follows the last messages.
+    buffer_bytes: usize,
     send_at: Option<Instant>,
     /// The grant for each gateway.
     pub(crate) grant: Option<Grant>,
@@ -146,8 +148,10 @@ impl Responder {
         }
         let Some((origin, ticket)) = request.reply_to else { return };
         self.send_at.get_or_insert(context.now + context.get_tick_length());
-        let (buffer, last_times) =
-            self.buffers.entry(origin).or_insert_with(|| (Vec::with_capacity(4096), StageTimes::default()));
+        let (buffer, last_times) = self
+            .buffers
+            .entry(origin)
+            .or_insert_with(|| (Vec::with_capacity(self.buffer_bytes), StageTimes::default()));
         let mut stage_times = request.stage_times;
         stage_times.assign_remainder(last_stage, context.now.duration_since(request.arrived_at));
         let is_repeated = std::mem::replace(last_times, stage_times) == stage_times;
@@ -184,6 +188,7 @@ impl Responder {
     fn send_buffers(&mut self, context: &mut Context) {
         self.send_at = None;
         for (origin, (buffer, _)) in std::mem::take(&mut self.buffers) {
+            self.buffer_bytes = (buffer.len() * 5 / 4).max(self.buffer_bytes * 7 / 8);
             let sequence = self.advance_sequence(origin);
             context.send_message(
                 origin.gateway,

@@ -105,15 +105,22 @@ impl Submitter {
     }
 
     pub(crate) fn open_batch(&mut self, context: &Context) -> &mut Batch {
-        self.open_batch.get_or_insert_with(|| Batch {
-            writers: WaitingRequests::with_observations(),
-            may_have_committed: false,
-            candidates: Default::default(),
-            cursors: Vec::new(),
-            readers: Vec::new(),
-            rivals: Rivals::default(),
-            time: context.now,
-            map: context.map().clone(),
+        self.open_batch.get_or_insert_with(|| {
+            let previous = self.sent_batches.values().next_back();
+            let mut rivals = Rivals::default();
+            rivals.loop_hashes.reserve(previous.map_or(0, |batch| batch.rivals.loop_hashes.len()));
+            Batch {
+                writers: previous.map_or_else(WaitingRequests::with_observations, |batch| {
+                    batch.writers.create_successor()
+                }),
+                may_have_committed: false,
+                candidates: Default::default(),
+                cursors: Vec::with_capacity(previous.map_or(0, |batch| batch.cursors.len() * 5 / 4)),
+                readers: Vec::new(),
+                rivals,
+                time: context.now,
+                map: context.map().clone(),
+            }
         })
     }
 

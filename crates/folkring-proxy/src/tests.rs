@@ -228,3 +228,34 @@ fn commit_is_held_until_exactly_the_touched_shards_are_durable() {
         assert_eq!(responder.is_holding_results(), touched_shards.contains(&lagging_shard));
     }
 }
+
+#[test]
+fn waiting_request_returns_with_what_its_response_needs() {
+    let (pool, mut queue) =
+        (&mut pool::RequestPool::default(), waiting::WaitingRequests::with_observations());
+    let origin = Origin { gateway: NodeId(3), incarnation: 4 };
+    let build_submitted = |ticket: u64| {
+        let mut request = build_request(9, 5, 9);
+        request.submission = folkring_wire::codec::encode_value(&(ticket, &request.task)).into();
+        (request.reply_to, request.min_revision) = (Some((origin, ticket)), Revision(ticket));
+        (request.arrived_at, request.deadline) = (Instant(ticket), Instant(ticket + 1));
+        // The second is a repeated attempt, and the third lacks an offer.
+        request.may_have_committed = ticket == 2;
+        if ticket == 3 {
+            request.observations[3].answer = Answer::OfferMissing;
+            request.observations[1].answer = build_request(9, 4, 9).observations.remove(1).answer;
+        }
+        request
+    };
+    let describe = |request: Request| {
+        let versions = Vec::from_iter(request.observations.iter().map(Observation::get_version));
+        let RequestState { task, reply_to, min_revision, arrived_at, deadline, may_have_committed, .. } =
+            *request;
+        (task, reply_to, min_revision, arrived_at, deadline, may_have_committed, versions)
+    };
+    (1..=4).for_each(|ticket| queue.push_request(pool, build_submitted(ticket)));
+    for ticket in 1..=4 {
+        assert_eq!(queue.take_request(pool).map(describe), Some(describe(build_submitted(ticket))));
+    }
+    assert!(queue.is_empty());
+}

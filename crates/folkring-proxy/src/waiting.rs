@@ -79,6 +79,19 @@ impl WaitingRequests {
         Self { keeps_observations: true, ..Self::default() }
     }
 
+    /// An empty queue with room for a few more requests than this one has. Growing would copy each queue several times per tick.
+    pub(crate) fn create_successor(&self) -> Self {
+        fn create_similar<T>(queue: &VecDeque<T>) -> VecDeque<T> {
+            VecDeque::with_capacity(queue.len() * 5 / 4)
+        }
+        Self {
+            entries: create_similar(&self.entries),
+            keeps_observations: self.keeps_observations,
+            legs: create_similar(&self.legs),
+            offers: create_similar(&self.offers),
+        }
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }

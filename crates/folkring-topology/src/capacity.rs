@@ -136,7 +136,11 @@ impl Model {
         let proxy = costs.build_proxy(writer_count, group_count);
         let proxy_count = proxy.count_nodes(serial_budget).min(costs.compute_max_proxy_count(serial_budget));
         // A proxy uses one stripe and a gateway one proxy, so the busiest of each has the quotient of the counts, rounded up.
-        let divisor = if (ZONE_COUNT..=proxy_count).contains(&width.stripe_count) { width.stripe_count } else { ZONE_COUNT };
+        let divisor = if (ZONE_COUNT..=proxy_count).contains(&width.stripe_count) {
+            width.stripe_count
+        } else {
+            ZONE_COUNT
+        };
         let proxy_count = plan.proxy_count.unwrap_or(proxy_count.next_multiple_of(divisor));
         // A write gateway that does not follow the log costs little more than its machine.
         let writer_count = match plan.write_gateway_count {

@@ -9,7 +9,8 @@ use folkring_wire::map::{Load, REPLICA_COUNT};
 
 use crate::width::{
     CACHE_COPY_COUNT, CANDIDATE_MEGABYTES_PER_S, LOG_SERVER_LOAD, LOOKUP_LOAD, LOOKUP_MEGABYTES_PER_S,
-    PARTITIONED_PROXY_LOAD, PACKETS_PER_PART, STRIPED_TICK_MS, UNFILTERED_GATEWAY_FACTOR, UNFILTERED_LOOKUP_FACTOR, UNFILTERED_PROXY_FACTOR, Width,
+    PACKETS_PER_PART, PARTITIONED_PROXY_LOAD, STRIPED_TICK_MS, UNFILTERED_GATEWAY_FACTOR,
+    UNFILTERED_LOOKUP_FACTOR, UNFILTERED_PROXY_FACTOR, Width,
 };
 
 /// A third of each budget is kept in reserve, which absorbs a burst of this factor or the loss of one zone.
@@ -196,8 +197,7 @@ impl Costs {
             * if write_gateways_follow_log { 1.0 } else { UNFILTERED_PROXY_FACTOR };
         if stripe_count > 0 {
             repeated = repeated * REPLICA_COUNT as f64;
-            divided =
-                divided + self.compute_data_work(CANDIDATE_MEGABYTES_PER_S, 0.0) * REPLICA_COUNT as f64;
+            divided = divided + self.compute_data_work(CANDIDATE_MEGABYTES_PER_S, 0.0) * REPLICA_COUNT as f64;
         }
         if partition_count > 0 {
             repeated = repeated + self.compute_tick_work(2 * partition_count + 2 * group_count / 3);
@@ -243,7 +243,7 @@ impl Costs {
             + FEED_MEGABYTES_PER_S;
         Job {
             repeated: self.compute_tick_work(12)
- + self.compute_tick_work(group_count + cache_count + root_count + 1) * PACKETS_PER_PART,
+                + self.compute_tick_work(group_count + cache_count + root_count + 1) * PACKETS_PER_PART,
             divided: self.compute_tick_work(2 * proxy_count)
                 + self.compute_data_work(megabytes_per_s, LOG_SERVER_LOAD + ENCODING_LOAD),
         }

@@ -9,7 +9,7 @@ mod tests;
 use folkring_book::varint::{append_varint_if, take_varint_if};
 use folkring_book::{
     Commit, CompactString, Edit, Effect, Good, Leg, MemberId, Offer, OfferId, OfferTerms, Operation,
-    Proposal, Receipt, Rejection, RejectionCause, RequestId, RequestKey, Revision, Slot, StateEdit,
+    Proposal, Receipt, Rejection, RejectionCause, RequestId, RequestKey, Revision, Slot, StateEdit, Subject,
     VersionCheck, Want, Wants, WriteRequest, WriteResult, append_constraints,
 };
 
@@ -52,11 +52,15 @@ fn take_option<T>(bytes: &mut &[u8], take: impl FnOnce(&mut &[u8]) -> T) -> Opti
     take_flag(bytes).then(|| take(bytes))
 }
 
+fn decode_text(bytes: &[u8]) -> CompactString {
+    CompactString::from_utf8(bytes).expect("a text is UTF-8")
+}
+
 #[inline(always)]
 fn take_text(bytes: &mut &[u8]) -> CompactString {
     match take_varint(bytes) {
         0 => CompactString::default(),
-        length => CompactString::from_utf8(take_slice(bytes, length)).expect("a text is UTF-8"),
+        length => decode_text(take_slice(bytes, length)),
     }
 }
 
@@ -152,8 +156,14 @@ fn take_operation(bytes: &mut &[u8], spare_legs: &mut Vec<Leg>) -> Operation {
 }
 
 /// Decodes a [`super::Submission`] into `task`, and returns its ticket. A proposal takes the allocation of `spare_legs`.
+/// `last_subject` saves validating a subject again.
 #[inline]
-pub fn take_submission(input: &mut &[u8], task: &mut Task, spare_legs: &mut Vec<Leg>) -> u64 {
+pub fn take_submission(
+    input: &mut &[u8],
+    task: &mut Task,
+    spare_legs: &mut Vec<Leg>,
+    last_subject: &mut Subject,
+) -> u64 {
     let ticket = take_long_varint(input);
     let [TASK_WRITE, rest @ ..] = *input else {
         *task = take_value(input);
@@ -167,7 +177,12 @@ pub fn take_submission(input: &mut &[u8], task: &mut Task, spare_legs: &mut Vec<
         time_s: take_option(bytes, take_long_varint),
     };
     let digest = RequestDigest { key, body_hash: u64::from_le_bytes(take_array(bytes)) };
-    let subject = take_text(bytes);
+    let length = take_varint(bytes);
+    let subject = take_slice(bytes, length);
+    if subject != last_subject.as_bytes() {
+        *last_subject = decode_text(subject);
+    }
+    let subject = last_subject.clone();
     let request_id = take_request_id(bytes);
     let request = WriteRequest { subject, request_id, operation: take_operation(bytes, spare_legs) };
     let authorization = Authorization {

@@ -174,9 +174,9 @@ fn submissions_decode_from_their_derived_encoding() {
     let mut generator = Generator(ChaCha8Rng::seed_from_u64(1));
     let expected = Vec::from_iter((0..3_000).map(|_| (generator.draw_integer(), generator.draw_task())));
     let encoded = Vec::from_iter(expected.iter().flat_map(encode_value));
-    let (bytes, mut task) = (&mut &encoded[..], Task::ReadRevision);
+    let (bytes, mut task, mut subject) = (&mut &encoded[..], Task::ReadRevision, Subject::default());
     for (expected_ticket, expected_task) in &expected {
-        let ticket = take_submission(bytes, &mut task, &mut vec![Leg::default(); 2]);
+        let ticket = take_submission(bytes, &mut task, &mut vec![Leg::default(); 2], &mut subject);
         assert_eq!((ticket, &task), (*expected_ticket, expected_task));
         if let Task::Write(write) = &task {
             let mut encoded = Vec::new();
