@@ -170,7 +170,7 @@ fn counts_grow_with_the_load_and_partitions_with_the_size_of_the_offers() {
     let [at_10, at_20] = [count_parts(200, 10, 1), count_parts(500, 20, 1)];
     assert!((0..2).all(|index| 2 <= at_10[index] && at_10[index] < at_20[index]), "{at_10:?} {at_20:?}");
     assert_eq!(
-        [count_parts(100, 1, 16), count_parts(100, 1, 64), count_parts(200, 5, 16)],
-        [[0, 0], [0, 0], [3, 0]]
+        [count_parts(100, 1, 16), count_parts(100, 1, 128), count_parts(200, 5, 16)],
+        [[0, 0], [0, 2], [3, 2]]
     );
 }

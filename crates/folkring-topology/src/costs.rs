@@ -36,7 +36,7 @@ const WANT_MEGABYTES_PER_S: f64 = 0.03;
 const FOLLOWING_LOAD: f64 = 0.01;
 /// In cores: the requests at all write gateways, and those that pass their filters at all proxies.
 const WRITE_GATEWAY_LOAD: f64 = 0.5;
-const PROXY_LOAD: f64 = 0.27;
+const PROXY_LOAD: f64 = 0.33;
 /// In cores: encoding the feed.
 const ENCODING_LOAD: f64 = 0.005;
 /// Above scale 1, the clients' messages grow in size rather than in number.

@@ -12,7 +12,7 @@ use crate::capacity::{MAX_FEED_ROOT_COUNT, Model};
 const MAX_INLINE_SCALE: f64 = 4.5;
 /// Above this, the proxies spend more on following the whole log than partitions cost.
 const MAX_CACHED_SCALE: f64 = 7.5;
-/// Above this, following it takes more than half of a write gateway's budget. Below, its stale filter saves more than that.
+/// Above this, following it takes more than half of a write gateway's budget.
 const MAX_FILTERED_SCALE: f64 = 12.0;
 /// A running cluster keeps a part down to this share of the threshold at which it was added.
 const NARROWING_FACTOR: f64 = 0.8;
@@ -22,8 +22,9 @@ const NARROWING_FACTOR: f64 = 0.8;
 const MAX_CACHE_BYTES: f64 = (2_560_u64 << 20) as f64;
 /// Of that, what the partitions are planned to fill.
 const CACHE_FILL_FACTOR: f64 = 0.8;
-const CACHE_BYTES_PER_OFFER: f64 = 40.0;
-const CACHE_BYTES_PER_WANT: f64 = 3.0;
+const CACHE_BYTES_PER_OFFER: f64 = 39.0;
+/// Twice what a want takes if the offer's limits are equal.
+const CACHE_BYTES_PER_WANT: f64 = 4.0;
 /// Caches take at most one in this many of the cluster's cores.
 const CORES_PER_CACHE: usize = 4;
 /// They are in different zones. A proxy asks one, and the other if that is late.
@@ -41,7 +42,7 @@ pub(crate) const PARTITIONED_PROXY_LOAD: f64 = 0.2;
 /// The lookups, with their replies.
 pub(crate) const LOOKUP_MEGABYTES_PER_S: f64 = 6.9;
 /// Answering those lookups.
-pub(crate) const LOOKUP_LOAD: f64 = 0.025;
+pub(crate) const LOOKUP_LOAD: f64 = 0.03;
 /// Without the gateways' stale filters, their own work, that of the proxies and the lookups grow by these factors.
 pub(crate) const UNFILTERED_GATEWAY_FACTOR: f64 = 1.2;
 pub(crate) const UNFILTERED_PROXY_FACTOR: f64 = 1.35;
