@@ -55,10 +55,15 @@ impl DurabilityTracker {
         &self.durability
     }
 
-    /// The entries that are usually on their way to being durable. Storage relays make that way three times as long, but no
-    /// machine slower, so they lengthen the wait for durability instead of the tick. See `journal/leader-roofline.md`.
+    /// The entries that are usually on their way to being durable. Storage relays make that way three times as long and
+    /// stripes twice, but no machine slower, so they lengthen the wait for durability instead of the tick. See
+    /// `journal/leader-roofline.md` and `journal/scale-ten.md`.
     pub fn pipeline_depth(&self) -> u32 {
-        if self.has_storage_relays { 3 } else { 1 }
+        match (self.has_storage_relays, self.map.wide().stripes.is_empty()) {
+            (true, _) => 3,
+            (false, false) => 2,
+            (false, true) => 1,
+        }
     }
 
     pub fn refusals(&self) -> &[Option<Refusal>] {
@@ -287,7 +292,25 @@ fn exceeds_unstable_limit(state: &AppliedState, stable_revision: Revision) -> bo
 
 #[cfg(test)]
 mod tests {
+    use folkring_wire::map::{ServiceState, StripeId, StripeSpec};
+
     use super::*;
+
+    #[test]
+    fn stripes_double_the_pipeline_depth() {
+        let context = &mut folkring_test_support::build_context(Role::Sequencer, Default::default());
+        let (mut tracker, mut state) = (DurabilityTracker::default(), AppliedState::default());
+        state.map = context.map().clone();
+        tracker.update_map(context, &state);
+        assert_eq!(tracker.pipeline_depth(), 1);
+
+        let map = Arc::make_mut(&mut state.map);
+        let stripe = StripeSpec { state: ServiceState::Open, servers: [NodeId(0); 3] };
+        map.extension.wide.stripes.insert(StripeId(0), stripe);
+        map.version += 1;
+        tracker.update_map(context, &state);
+        assert_eq!(tracker.pipeline_depth(), 2);
+    }
 
     #[test]
     fn shards_refuse_writes_while_too_many_are_unstable() {
