@@ -61,7 +61,7 @@ impl Gateway {
         self.is_reserved_for_writes.load(Ordering::Relaxed)
     }
 
-    fn is_balancer(&self) -> bool {
+    pub fn is_balancer(&self) -> bool {
         self.is_balancer.load(Ordering::Relaxed)
     }
 

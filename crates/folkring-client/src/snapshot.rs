@@ -136,7 +136,16 @@ async fn download_from_any_gateway(
     let (mut retry, mut gateway) = (None, pool.select_gateway());
     loop {
         let download = collect_chunks(pool, &gateway, pool.get_stub(&gateway)?, request.clone());
-        match pool.connector.await_call(download).await {
+        let failure_count = retry.as_ref().map_or(0, RetryState::failure_count);
+        let timeout = Duration::from_micros(pool.policy.attempt_timeout_us) * (1 + failure_count.min(4));
+        let result = tokio::select! {
+            result = pool.connector.await_call(download) => result,
+            // A ping through a balancer says nothing about the gateway that has this call. A request without slots is not queued.
+            () = tokio::time::sleep(timeout), if gateway.is_balancer() && request.end_slot == Some(0) => {
+                Err(Error::new(v1::Reason::Timeout, format!("no response within {timeout:.1?}")))
+            }
+        };
+        match result {
             Err(error) => gateway = wait_for_retry(pool, &mut retry, &gateway, error).await?,
             chunks => return chunks,
         }

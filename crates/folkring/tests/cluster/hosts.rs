@@ -1,8 +1,11 @@
 //! A cluster from `cluster init`: TCP with mutual TLS between machines, and TLS for clients, all on loopback.
 
+mod bootstrap;
 #[allow(dead_code, reason = "these tests use only a part of the console tests' helpers")]
 #[path = "../api/console/browser.rs"]
 mod browser;
+mod kept_credentials;
+mod load_balancers;
 mod removed_machine;
 mod restarts;
 
@@ -28,6 +31,12 @@ const PORTS_PER_MACHINE: u16 = 100;
 /// Starts above the addresses of the role driver's tests.
 static NEXT_ADDRESS_BYTE: AtomicU8 = AtomicU8::new(100);
 
+/// A loopback address of its own keeps a cluster's ports apart from those of concurrent tests.
+fn allocate_address() -> Ipv4Addr {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    Ipv4Addr::new(127, high | 1, low, NEXT_ADDRESS_BYTE.fetch_add(1, Ordering::Relaxed))
+}
+
 /// Each host has its own copy of the bundle and its own data directory.
 struct Hosts {
     directory: ClusterDirectory,
@@ -43,9 +52,7 @@ impl Hosts {
     }
 
     fn create_with_command(command: &str) -> Self {
-        // A loopback address of its own keeps this cluster's ports apart from those of concurrent tests.
-        let [.., high, low] = std::process::id().to_be_bytes();
-        let address = Ipv4Addr::new(127, high | 1, low, NEXT_ADDRESS_BYTE.fetch_add(1, Ordering::Relaxed));
+        let address = allocate_address();
         let is_free =
             |&first: &u16| (first..first + 400).all(|port| TcpListener::bind((address, port)).is_ok());
         let base_port = (10_000..16_000).step_by(400).find(is_free).unwrap();
@@ -66,13 +73,16 @@ impl Hosts {
     }
 
     fn start_with_command(command: &str) -> Self {
-        let mut hosts = Self::create_with_command(command);
+        Self::create_with_command(command).start_all_machines()
+    }
+
+    fn start_all_machines(mut self) -> Self {
         for index in 0..3 {
-            assert!(hosts.initialize_machine(index));
-            hosts.start_machine(index);
+            assert!(self.initialize_machine(index));
+            self.start_machine(index);
         }
-        wait_until_healthy(&hosts.directory);
-        hosts
+        wait_until_healthy(&self.directory);
+        self
     }
 
     fn format_host(&self, index: u16) -> String {
@@ -99,7 +109,8 @@ impl Hosts {
     fn build_machine_command(&self, index: usize) -> Command {
         let mut command = Command::new(self.get_path("executable", index));
         command.env_clear().stdin(Stdio::null());
-        command.args(["machine", "--json", "--machine-id", &index.to_string(), "--bundle"]);
+        let machine_id = self.directory.read_map().unwrap().get_first_machine_id().0 as usize + index;
+        command.args(["machine", "--json", "--machine-id", &machine_id.to_string(), "--bundle"]);
         command.arg(self.get_path("bundle", index)).arg("--data-directory").arg(self.get_path("data", index));
         command
     }

@@ -1,0 +1,1 @@
+"""Runs the shipped container file's and manifest's commands without a container engine."""
