@@ -11,6 +11,7 @@ use folkring_api::v1::{self, Outcome, Reason};
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
+use prost::Message;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::AsciiMetadataValue;
 
@@ -19,6 +20,9 @@ use crate::encoded_write::{EncodedBatch, WriteCodec};
 use crate::{Connector, Error, Result};
 
 const METHOD_PATH: &str = "/folkring.v1.ClearingHouse/StreamWrites";
+/// The send time of the probe with which each call begins. nginx 1.22 holds a response's headers until its first message,
+/// and no write leaves before those headers.
+const OPENING_PROBE_US: u64 = 0;
 
 pub(crate) enum StreamEvent {
     Opened,
@@ -29,6 +33,8 @@ pub(crate) enum StreamEvent {
 
 pub(crate) struct WriteStream {
     pub progress: MessageProgress,
+    /// The send time of the first probe since the last event.
+    pub unanswered_probe_us: Option<u64>,
     connector: Connector,
     endpoint: String,
     token: AsciiMetadataValue,
@@ -64,9 +70,19 @@ fn separate_messages(mut batches: UnboundedReceiver<EncodedBatch>) -> impl Strea
     })
 }
 
+/// Its times say nothing about the gateway's delay or its ticks.
+fn remove_opening_reply(mut batch: v1::WriteResultBatch) -> v1::WriteResultBatch {
+    if batch.probe_reply.take_if(|reply| reply.send_time_us == OPENING_PROBE_US).is_some() {
+        batch.tick_feedback = None;
+    }
+    batch
+}
+
 impl WriteStream {
     pub fn open(connector: &Connector, endpoint: &str, token: AsciiMetadataValue) -> Self {
         let (progress, (sender, batches)) = (MessageProgress::default(), unbounded());
+        let opening_probe = v1::WriteBatch { writes: Vec::new(), send_time_us: Some(OPENING_PROBE_US) };
+        drop(sender.unbounded_send(opening_probe.encode_to_vec()));
         let client = connector.pin_token(token.clone()).create_monitored_client(endpoint, &progress);
         let call = async move {
             let (mut client, request) = (client?, tonic::Request::new(separate_messages(batches)));
@@ -75,10 +91,12 @@ impl WriteStream {
                 .streaming(request, PathAndQuery::from_static(METHOD_PATH), WriteCodec)
                 .await?
                 .into_inner();
-            Ok(stream::iter([Ok(StreamEvent::Opened)]).chain(results.map_ok(StreamEvent::Results).err_into()))
+            let events = results.map_ok(remove_opening_reply).map_ok(StreamEvent::Results);
+            Ok(stream::iter([Ok(StreamEvent::Opened)]).chain(events.err_into()))
         };
         Self {
             progress,
+            unanswered_probe_us: None,
             connector: connector.clone(),
             endpoint: endpoint.to_owned(),
             token,

@@ -217,6 +217,7 @@ impl Writer {
         for (index, (gateway, stream)) in self.streams.iter_mut().enumerate() {
             if let Poll::Ready(event) = stream.poll_event(context) {
                 stream.progress.record_message();
+                stream.unanswered_probe_us = None;
                 let gateway = gateway.clone();
                 // The other streams are polled first next time.
                 self.streams.rotate_left(index + 1);
@@ -331,8 +332,10 @@ impl Writer {
         for (gateway, stream) in &mut self.streams {
             if stream.progress.poll_growth() {
                 self.scheduler.handle_partial_result(gateway.index, now_us);
+                stream.unanswered_probe_us = None;
             }
         }
+        self.close_silent_balancer_stream(now_us);
         for (gateway_index, tag) in self.scheduler.poll_timeouts(now_us) {
             let gateway = self.pool.get_gateway(gateway_index);
             self.pool.mark_unhealthy(&gateway);
@@ -352,10 +355,28 @@ impl Writer {
             self.update_token();
             self.update_streams();
             let probe = v1::WriteBatch { writes: Vec::new(), send_time_us: Some(now_us) };
-            find_stream(&mut self.streams, gateway).send_batch(probe.encode_to_vec(), &self.token);
+            let stream = find_stream(&mut self.streams, gateway);
+            stream.unanswered_probe_us.get_or_insert(now_us);
+            stream.send_batch(probe.encode_to_vec(), &self.token);
             self.pool.statistics.probe_count.fetch_add(1, Relaxed);
         }
         self.pool.statistics.write_move_count.store(self.scheduler.selector.move_count(), Relaxed);
+    }
+
+    /// A balancer answers the connection's pings itself, also if the gateway behind it hangs. A new stream gets another one.
+    fn close_silent_balancer_stream(&mut self, now_us: u64) {
+        let timeout_us = self.pool.policy.attempt_timeout_us;
+        let silent_stream = self.streams.iter().find(|(gateway, stream)| {
+            stream.unanswered_probe_us.is_some_and(|sent_us| now_us > sent_us + timeout_us)
+                && gateway.is_balancer()
+        });
+        if let Some((gateway, _)) = silent_stream {
+            let message = format!("no response to a probe within {:.1?}", Duration::from_micros(timeout_us));
+            self.handle_event(
+                &gateway.clone(),
+                StreamEvent::Closed(Outcome::Unknown, Error::new(Reason::Timeout, message)),
+            );
+        }
     }
 
     fn update_token(&mut self) {
