@@ -116,10 +116,19 @@ pub(crate) struct Stream {
     pub in_flight_count: usize,
     pub last_send_us: u64,
     pub last_delivery_us: u64,
+    /// The last delivery or reply to a probe.
+    pub last_heard_us: u64,
+    /// The last probe that was sent because this stream was late while it was not the active one.
+    pub late_probe_us: Option<u64>,
     pub deliveries: DeliveryTimes,
 }
 
 impl Stream {
+    /// The time of the probe for its late writes, if nothing has arrived since.
+    pub fn get_unanswered_probe_us(&self) -> Option<u64> {
+        self.late_probe_us.filter(|&sent_us| sent_us > self.last_heard_us && self.in_flight_count > 0)
+    }
+
     pub fn add_tags(&mut self, tags: &[u64], now_us: u64) {
         self.tags.extend(tags);
         (self.in_flight_count, self.last_send_us) = (self.in_flight_count + tags.len(), now_us);

@@ -18,6 +18,8 @@ const POLICY: RoutePolicy =
 /// A standby that leaves a probe unanswered for this long is replaced. Each such standby in a row doubles the time.
 const PROBE_TIMEOUT_US: u64 = 250_000;
 const MAX_TIMEOUT_EXPONENT: u32 = 6;
+/// A probe on a new stream follows the handshakes of TCP, TLS and HTTP/2.
+const FIRST_REPLY_ROUND_TRIPS: u64 = 4;
 /// A standby that has failed gets no write for this long.
 const ALTERNATE_PAUSE_US: u64 = 1_000_000;
 /// A gateway that failed is drawn as the standby only after this time, or if all others have failed too.
@@ -98,7 +100,7 @@ impl GatewaySelector {
     /// Sets the zone of each gateway whose zone is known.
     pub fn set_zones(&mut self, zones: BTreeMap<usize, u32>) {
         self.zones = zones;
-        if !self.is_reassigned && self.shares_active_zone(self.standby) {
+        if !self.is_reassigned && self.shares_zone(self.standby, self.active()) {
             self.draw_standby();
         }
     }
@@ -114,6 +116,15 @@ impl GatewaySelector {
     /// How often the active gateway has changed.
     pub fn move_count(&self) -> u64 {
         self.move_count
+    }
+
+    /// The time in which `gateway` should answer a write or a probe, or `None` while no round trip is known.
+    pub(crate) fn get_reply_timeout_us(&self, gateway: usize) -> Option<u64> {
+        let round_trip_us = self.routes.get_delay_us(gateway).max(self.routes.get_delay_us(self.active()))?;
+        Some(
+            FIRST_REPLY_ROUND_TRIPS * round_trip_us
+                + self.routes.hedger.get_delay_us(POLICY.min_hedge_delay_us),
+        )
     }
 
     /// Returns the gateway for a write that should avoid the active one, unless the standby has just failed.
@@ -189,21 +200,25 @@ impl GatewaySelector {
         self.preferred[self.client_index % self.preferred.len()]
     }
 
-    fn shares_active_zone(&self, gateway: usize) -> bool {
-        self.zones.get(&gateway).is_some_and(|zone| self.zones.get(&self.active()) == Some(zone))
+    fn shares_zone(&self, gateway: usize, other: usize) -> bool {
+        self.zones.get(&gateway).is_some_and(|zone| self.zones.get(&other) == Some(zone))
     }
 
     /// A preferred gateway that failed long ago ranks before the others, which the cluster has reserved for feeds. If every
-    /// gateway has just failed, draws the one that failed first.
+    /// gateway has just failed, draws the one that failed first. The latest failure may be that of a whole zone.
     fn draw_standby(&mut self) {
-        let latest_failure_us = self.failure_times_us.values().copied().max().unwrap_or(0);
+        let latest_failure =
+            self.failure_times_us.iter().map(|(&gateway, &time_us)| (time_us, gateway)).max();
+        let latest_failure_us = latest_failure.map_or(0, |(time_us, _)| time_us);
         self.failure_times_us.retain(|_, failed_us| *failed_us + FAILURE_RETENTION_US > latest_failure_us);
         let candidates = (self.preferred.iter().map(|&gateway| (false, gateway)))
             .chain(self.others.iter().map(|&gateway| (true, gateway)))
             .filter(|&(_, gateway)| gateway != self.active())
             .map(|(is_other, gateway)| {
                 let failed_us = self.failure_times_us.get(&gateway).copied();
-                ((failed_us, is_other, self.shares_active_zone(gateway)), gateway)
+                let is_in_failed_zone =
+                    latest_failure.is_some_and(|(_, failed)| self.shares_zone(gateway, failed));
+                ((failed_us, is_other, self.shares_zone(gateway, self.active()), is_in_failed_zone), gateway)
             });
         let best = Vec::from_iter(candidates)
             .into_iter()

@@ -5,6 +5,9 @@
 //! the standby. The first verdict counts, because the cluster gives one id and body only one. A failure of one copy counts
 //! only when the other has failed too.
 //!
+//! That rule watches only the active gateway. A late write at another one, such as a retry at the standby, causes a probe.
+//! If that gateway stays silent while the active one answers, it has failed, and its writes are sent again.
+//!
 //! On a slow link a write waits behind the earlier ones of its stream, and a copy would only lengthen that queue. So the
 //! wait restarts whenever the stream delivers results, until it delivers one for a write that was sent later.
 //! The time by which this prolongs an attempt does not count toward the request timeout.
@@ -169,6 +172,7 @@ impl<W> WriteScheduler<W> {
             return timeouts;
         }
         self.next_check_us = now_us + CHECK_INTERVAL_US;
+        self.leave_silent_gateways(now_us);
         (0..self.streams.len()).for_each(|index| self.check_stream(index, now_us, &mut timeouts));
         // A stream stays for the late verdicts of the writes that were retransmitted.
         self.streams.retain(|stream| {
@@ -188,13 +192,31 @@ impl<W> WriteScheduler<W> {
         if !self.has_write_in_flight() {
             return Vec::new();
         }
-        let gateways = self.selector.poll_probes(now_us);
+        let mut gateways = self.selector.poll_probes(now_us);
         gateways.iter().for_each(|&gateway| _ = self.get_or_add_stream(gateway));
+        for stream in self.streams.iter_mut().filter(|stream| stream.gateway != self.selector.active()) {
+            if let Some(sent_us) = stream.remove_finished_tags(&self.pending, now_us)
+                && let Some(timeout_us) = self.selector.get_reply_timeout_us(stream.gateway)
+                && now_us >= sent_us.max(stream.last_heard_us) + timeout_us
+                && stream.get_unanswered_probe_us().is_none()
+                && !gateways.contains(&stream.gateway)
+            {
+                stream.late_probe_us = Some(now_us);
+                gateways.push(stream.gateway);
+            }
+        }
         gateways
     }
 
     /// `delay_us` is what `gateway` reports about itself.
     pub fn handle_probe_reply(&mut self, gateway: usize, sent_us: u64, delay_us: u64, now_us: u64) {
+        if let Some(stream) = self.find_stream(gateway) {
+            stream.last_heard_us = now_us;
+            // The selector compares the replies to one probe, and the active gateway has not received this one.
+            if stream.late_probe_us == Some(sent_us) {
+                return;
+            }
+        }
         self.selector.record_probe_reply(gateway, sent_us, delay_us, now_us);
     }
 
@@ -407,6 +429,21 @@ impl<W> WriteScheduler<W> {
         }
     }
 
+    fn leave_silent_gateways(&mut self, now_us: u64) {
+        let active = self.selector.active();
+        let active_heard_us = self.find_stream(active).map_or(0, |stream| stream.last_heard_us);
+        let is_silent = |stream: &&Stream| {
+            let times_us =
+                stream.get_unanswered_probe_us().zip(self.selector.get_reply_timeout_us(stream.gateway));
+            stream.gateway != active
+                && times_us.is_some_and(|(sent_us, timeout_us)| active_heard_us >= sent_us + timeout_us)
+        };
+        for gateway in Vec::from_iter(self.streams.iter().filter(is_silent).map(|stream| stream.gateway)) {
+            self.selector.handle_failure(gateway, now_us);
+            self.retransmit_writes(gateway, now_us);
+        }
+    }
+
     /// Sends the writes in flight at `gateway` again, unless they have a copy elsewhere.
     fn retransmit_writes(&mut self, gateway: usize, now_us: u64) {
         let Some(stream) = self.streams.iter_mut().find(|stream| stream.gateway == gateway) else { return };
@@ -456,7 +493,7 @@ impl<W> WriteScheduler<W> {
     fn record_delivery(&mut self, gateway: usize, sent_us: Option<u64>, now_us: u64) {
         if let Some(stream) = self.find_stream(gateway) {
             stream.deliveries.record_delivery(sent_us, now_us);
-            stream.last_delivery_us = now_us;
+            (stream.last_delivery_us, stream.last_heard_us) = (now_us, now_us);
         }
     }
 

@@ -60,6 +60,8 @@ struct Model {
     stall_ms: std::ops::Range<u64>,
     /// Whether each gateway stalls for 80 ms every 3 s, at a time of its own.
     has_stalls: bool,
+    /// The share of the writes that take [`Route::Alternate`], as retries do.
+    alternate_share: f64,
     /// Each gateway's load if each of its assigned clients sends it one batch per tick.
     busy_percents: [u64; GATEWAY_COUNT],
     busy_until_us: [u64; GATEWAY_COUNT],
@@ -87,6 +89,7 @@ impl Model {
             probe_replies: BTreeMap::new(),
             stall_ms: 0..0,
             has_stalls: false,
+            alternate_share: 0.0,
             busy_percents: [0; GATEWAY_COUNT],
             busy_until_us: [0; GATEWAY_COUNT],
             leader_delays_ms: None,
@@ -137,7 +140,9 @@ impl Model {
     fn run_client(&mut self, index: usize, observations: &mut Observations) {
         let (client, now_us) = (&mut self.clients[index], self.now_ms * 1_000);
         if self.random.random_bool(0.5) {
-            client.submit_write(self.random.random_bool(0.3), Route::Usual, now_us);
+            let is_alternate = self.alternate_share > 0.0 && self.random.random_bool(self.alternate_share);
+            let route = if is_alternate { Route::Alternate } else { Route::Usual };
+            client.submit_write(self.random.random_bool(0.3), route, now_us);
             observations.submitted_count += 1;
         }
         for (_, tag) in client.poll_timeouts(now_us) {
@@ -257,6 +262,29 @@ fn clients_leave_a_silent_gateway_with_their_writes_and_return_later() {
         model.run_for(20);
         model.assert_balanced();
     }
+}
+
+#[test]
+fn write_at_a_standby_in_a_lost_zone_does_not_wait_for_its_timeout() {
+    let mut model = Model::start();
+    for client in &mut model.clients {
+        client.selector.set_zones((0..GATEWAY_COUNT).map(|gateway| (gateway, gateway as u32 % 3)).collect());
+    }
+    model.alternate_share = 0.02;
+    model.run_for(1);
+    model.conditions.iter_mut().step_by(3).for_each(|condition| *condition = Condition::Paused);
+    let max_latency_ms = model.run_for(5).get_latency_ms(1.0);
+    assert!(max_latency_ms < 200, "the slowest write took {max_latency_ms} ms");
+}
+
+#[test]
+fn distant_client_does_not_take_its_standby_for_silent() {
+    let mut model = Model::start();
+    model.conditions = [Condition::Delayed(100); GATEWAY_COUNT];
+    model.run_for(3);
+    model.alternate_share = 0.02;
+    let Observations { submitted_count, transmitted_count, .. } = model.run_for(3);
+    assert!(transmitted_count <= submitted_count + 100, "{transmitted_count} for {submitted_count} writes");
 }
 
 #[test]
