@@ -3,6 +3,7 @@
 //! A node with a [`CpuCost`] handles its messages one after another, each after the time that it costs. Nodes do not
 //! compete for a core, and polls and disk jobs are free.
 
+use folkring_keys::KeyReader;
 use folkring_wire::certification::CandidateReader;
 use folkring_wire::codec::decode_values;
 use folkring_wire::task::Submission;
@@ -40,6 +41,10 @@ impl Cluster {
             Message::Certify { candidates, .. } => {
                 let mut reader = CandidateReader::new(candidates);
                 std::iter::from_fn(|| reader.take_candidate(drop).map(drop)).count()
+            }
+            Message::CertifyKeys { bodies, .. } => {
+                let bodies = bodies.iter().filter(|body| !body.keys.is_empty());
+                bodies.map(|body| KeyReader::new(&body.keys).count_candidates()).sum()
             }
             _ => 0,
         };
