@@ -46,8 +46,6 @@ pub(crate) struct DurabilityTracker {
     next_map: Option<NextMap>,
     /// The first map version with the slot owners of `map`.
     owners_version: u64,
-    /// When this leader first saw `map`.
-    pub map_adopted_at: Instant,
 }
 
 impl DurabilityTracker {
@@ -84,7 +82,7 @@ impl DurabilityTracker {
             return;
         }
         let (shard_count, revision) = (state.map.shards.len(), state.position.revision);
-        (self.durability.map_version, self.map_adopted_at) = (state.map.version, context.now);
+        self.durability.map_version = state.map.version;
         self.durability.shard_revisions = vec![Revision(0); shard_count];
         self.next_map = None;
         self.has_storage_relays = state.map.list_nodes(Role::STORAGE_RELAY).next().is_some();

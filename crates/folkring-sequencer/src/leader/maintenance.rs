@@ -35,6 +35,8 @@ struct PendingReply {
     /// always waits. It also waits until this revision is stable, so that no earlier write first appears after a halt.
     admission_revision: Option<Revision>,
     queued_at: Instant,
+    /// Later maps do not postpone the reply.
+    committed_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -133,9 +135,9 @@ impl Leader {
 
     fn send_due_replies(&mut self, context: &mut Context) {
         let (now, settings) = (context.now, context.settings.clone());
-        let is_map_overdue = now >= self.durability.map_adopted_at + settings.fence_timeout();
         let stable_revision = self.durability.durability().stable_revision;
         let is_due = |reply: &mut PendingReply| {
+            let is_map_overdue = now >= *reply.committed_at.get_or_insert(now) + settings.fence_timeout();
             let is_map_durable = self.durability.is_map_durable(reply.map_version);
             match reply.admission_revision {
                 Some(revision) => is_map_durable && revision <= stable_revision,
@@ -202,6 +204,7 @@ impl Leader {
                 map_version: version,
                 admission_revision: changes_admission.then(|| self.certifier.revision()),
                 queued_at: context.now,
+                committed_at: None,
             });
         }
         if version == map.version { EntryHeader::default() } else { build_map_header(next) }
