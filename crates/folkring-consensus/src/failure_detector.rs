@@ -13,8 +13,8 @@ use folkring_wire::Instant;
 use folkring_wire::sequencer::message::Liveness;
 
 /// A takeover was needless if the old leader is heard again within an `election_timeout`. Each such takeover adds this to the
-/// backoff, which runs out in real time. The timeout doubles for each whole period that remains, so stalls that recur under
-/// every leader cause one takeover per period.
+/// backoff, which runs out in real time. The timeout doubles for each period that remains, rounded to the nearest. So one needless
+/// takeover doubles it for 10 s, and stalls that recur under every leader cause one takeover per period.
 const BACKOFF_PERIOD: Duration = Duration::from_secs(20);
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
@@ -81,7 +81,7 @@ impl FailureDetector {
         self.leader_clock.record_sample(now, clock_us);
         let age = Duration::from_micros(self.leader_clock.read_us(now).saturating_sub(clock_us));
         let backoff = Duration::from_millis(liveness.backoff_ms.into());
-        let exponent = (backoff.div_duration_f64(BACKOFF_PERIOD) as u32).min(MAX_BACKOFF_EXPONENT);
+        let exponent = (backoff.div_duration_f64(BACKOFF_PERIOD).round() as u32).min(MAX_BACKOFF_EXPONENT);
         let busy_timeout = context.get_silence_timeout() + quorum_delay;
         let max_timeout = context.settings.election_timeout();
         let timeout =
@@ -155,7 +155,8 @@ mod tests {
     fn timeout_follows_the_leaders_state_but_not_its_distance() {
         for (liveness, expected_ms) in [
             (BUSY, 42),
-            (Liveness { backoff_ms: 19_000, ..BUSY }, 42),
+            (Liveness { backoff_ms: 9_000, ..BUSY }, 42),
+            (Liveness { backoff_ms: 19_000, ..BUSY }, 83),
             (Liveness { backoff_ms: 41_000, ..BUSY }, 165),
             (Liveness { backoff_ms: u32::MAX, ..BUSY }, 330),
             (Liveness { is_busy: false, ..BUSY }, 330),
