@@ -13,8 +13,12 @@ use folkring_route::{ExcessSum, RoutePolicy, RouteSelector, Switch};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-const POLICY: RoutePolicy =
-    RoutePolicy { margin_us: 2_000, min_hedge_delay_us: 20_000, max_hedge_delay_us: 250_000 };
+const POLICY: RoutePolicy = RoutePolicy {
+    margin_us: 2_000,
+    min_hedge_delay_us: 20_000,
+    max_hedge_delay_us: 250_000,
+    can_leave_together: false,
+};
 /// A standby that leaves a probe unanswered for this long is replaced. Each such standby in a row doubles the time.
 const PROBE_TIMEOUT_US: u64 = 250_000;
 const MAX_TIMEOUT_EXPONENT: u32 = 6;

@@ -165,6 +165,7 @@ impl Context {
             margin_us: self.settings.slow_route_margin_ms * 1_000,
             min_hedge_delay_us: (self.get_busy_interval() * 2).as_micros() as u64,
             max_hedge_delay_us: self.settings.proxy_timeout_ms * 1_000,
+            can_leave_together: false,
         }
     }
 

@@ -32,6 +32,8 @@ pub struct RoutePolicy {
     pub min_hedge_delay_us: u64,
     /// A route can answer probes and still fail requests. After this wait, a hedge needs only a standby that answers.
     pub max_hedge_delay_us: u64,
+    /// The standby can take all senders of a slow route, so they leave it at once rather than a few at a time.
+    pub can_leave_together: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -379,8 +381,9 @@ impl<R: Copy + PartialEq> RouteSelector<R> {
             return Some(self.switch_route(now_us, 0, SwitchCause::Return));
         }
         let is_slow = self.excess.is_at_limit() && now_us >= self.paused_until_us;
-        (is_slow && self.random.random_bool(self.compute_leave_probability()))
-            .then(|| self.switch_route(now_us, index, SwitchCause::Slow))
+        (is_slow
+            && (self.policy.can_leave_together || self.random.random_bool(self.compute_leave_probability())))
+        .then(|| self.switch_route(now_us, index, SwitchCause::Slow))
     }
 
     /// If all senders left a saturated route, they would saturate their standbys. A delay that keeps rising is a queue, and its

@@ -256,7 +256,9 @@ impl BodySender {
             return;
         }
         let min_hedge_delay_us = context.get_min_hedge_delay().as_micros() as u64;
-        self.selector.policy = RoutePolicy { min_hedge_delay_us, ..context.get_route_policy() };
+        // Every server of a stripe stores all of its bodies anyway, and one carrier per stripe costs the leader least.
+        self.selector.policy =
+            RoutePolicy { min_hedge_delay_us, can_leave_together: true, ..context.get_route_policy() };
         let (now_us, oldest) =
             (context.now.0, self.awaited.values().next().and_then(|sent| sent.routes.first()));
         if self.selector.poll_switch(now_us, oldest.map(|(_, sent_at)| sent_at.0)).is_some() {

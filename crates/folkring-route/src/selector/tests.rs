@@ -1,8 +1,12 @@
 use super::SwitchCause::{Failed, Return, Slow};
 use super::*;
 
-const POLICY: RoutePolicy =
-    RoutePolicy { margin_us: 2_000, min_hedge_delay_us: 20_000, max_hedge_delay_us: 250_000 };
+const POLICY: RoutePolicy = RoutePolicy {
+    margin_us: 2_000,
+    min_hedge_delay_us: 20_000,
+    max_hedge_delay_us: 250_000,
+    can_leave_together: false,
+};
 const NEVER_MS: u64 = 1 << 40;
 
 #[derive(Clone, Copy, PartialEq)]
