@@ -17,6 +17,9 @@ const LEASE_RESOLUTION_US: u64 = 1_024;
 /// After this time without a result from the leader, leases stop ending. It outlasts an election, and bounds the
 /// backlog that an outage leaves in the proxies.
 const MAX_SILENCE: Duration = Duration::from_secs(1);
+/// A gateway that returns from an outage completes writes that are seconds old. With this limit, the mean exceeds
+/// `MAX_BASE_LATENCY` only if about half of all results are late.
+const MAX_REPORTED_LATENCY: Duration = MAX_BASE_LATENCY.saturating_mul(2);
 
 #[derive(Default)]
 pub struct CreditAccount {
@@ -65,7 +68,10 @@ impl CreditAccount {
     /// handle it. The limit always allows [`SPARE_RATE_FACTOR`] times the throughput from which the grant was computed.
     pub fn compute_batch_limit(&self, interval: Duration) -> usize {
         let share = SPARE_RATE_FACTOR * interval.div_duration_f64(self.get_target_latency());
-        (self.get_credit_count() as f64 * share.max(1.0 / f64::from(BASE_LATENCY_TICKS)) + 1.0) as usize
+        // A longer path has more stages, so the credits need more batches.
+        let min_share = (2 * QUEUE_DELAY).div_duration_f64(self.get_target_latency()).min(1.0)
+            / f64::from(BASE_LATENCY_TICKS);
+        (self.get_credit_count() as f64 * share.max(min_share) + 1.0) as usize
     }
 
     fn add_extra_share(&self, value: u64) -> u64 {
@@ -113,7 +119,7 @@ impl CreditAccount {
     /// Adds `weight` to the throughput in the next demand, and returns no credit.
     pub fn record_completion(&mut self, latency: Duration, weight: u64) {
         self.completions.completed_weight += weight;
-        self.completions.latency_sum_us += weight * latency.as_micros() as u64;
+        self.completions.latency_sum_us += weight * latency.min(MAX_REPORTED_LATENCY).as_micros() as u64;
     }
 
     pub fn record_leader_result(&mut self) {
@@ -158,7 +164,7 @@ mod tests {
         let grant = Grant {
             credit_count: 100,
             lease_us: 0,
-            baseline: Baseline { weight_per_s: 0, latency_us: 10_000 },
+            baseline: Baseline { weight_per_s: 0, latency_us: 10_000, ..Baseline::default() },
         };
         let account = CreditAccount { grant, ..Default::default() };
         let limits =
@@ -171,7 +177,7 @@ mod tests {
         let grant = Grant {
             credit_count: 100,
             lease_us: 0,
-            baseline: Baseline { weight_per_s: 0, latency_us: 10_000 },
+            baseline: Baseline { weight_per_s: 0, latency_us: 10_000, ..Baseline::default() },
         };
         let (mut account, mut now) = (CreditAccount { grant, ..Default::default() }, Instant(0));
         // Two turns of 100 ms are five times the target latency of 40 ms.

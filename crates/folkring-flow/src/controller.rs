@@ -38,6 +38,9 @@ const RISING_SAMPLE_COUNT: usize = 6;
 /// The rate that leases guarantee, in units of the mean throughput: with spare credits, and without them at a load of 100%.
 pub(crate) const SPARE_RATE_FACTOR: f64 = 2.0;
 const LIMITED_RATE_FACTOR: f64 = 0.75;
+/// The most that they guarantee with scarce credits, in units of the planned requests. The gateways' shares are uneven, and their
+/// writes arrive together in each tick, so the planned rate itself would delay a planned burst.
+const PLANNED_RATE_FACTOR: f64 = 1.25;
 /// Scarce credits mean an overload if, relative to the throughput before them, the completed writes exceed the first
 /// factor, and the second together with the waiting ones. A leader without a reserve completes no more than before.
 const MIN_OVERLOAD_RATE_FACTOR: f64 = 0.9;
@@ -91,7 +94,8 @@ pub struct CreditController {
     limited_times: Option<(Instant, Instant)>,
     /// The latency is above the target because of a queue. Leases then guarantee no rate.
     is_congested: bool,
-    /// When the last congestion began, and the throughput then. It shows a loss of capacity a second before the load does.
+    /// When the last congestion began, and the throughput then, or the inherited limit. It shows a loss of capacity a second
+    /// before the load does.
     last_congestion: Option<(Instant, f64)>,
     /// Since when the latency has also been far above the target. The queues are then drained, and a latency that
     /// remains is the new base latency.
@@ -191,6 +195,7 @@ impl CreditController {
             base_latency: latency,
         };
         (self.inherited_baseline, self.ordinary_weight_per_s) = (Some(baseline), weight_per_s);
+        self.last_congestion = baseline.max_weight_per_s.map(|rate| (self.sample_start, rate as f64));
         self.first_grant_at = start;
     }
 
@@ -231,9 +236,13 @@ impl CreditController {
                 (MIN_LATENCY_RISE..MAX_LATENCY_RISE).contains(&later.latency.saturating_sub(earlier.latency))
             })
             .count();
+        // After a stall the oldest results come first, so the latency is as high, but falls.
+        let previous_latency = self.samples.iter().rev().nth(1).map(|sample| sample.latency);
+        let is_long_queue =
+            previous_latency.is_some_and(|previous| (MAX_BASE_LATENCY..=latency).contains(&previous));
         let was_congested = self.is_congested;
         self.is_congested = latency > self.estimate.compute_target_latency()
-            && (was_congested || rise_count >= RISING_SAMPLE_COUNT || latency > MAX_BASE_LATENCY);
+            && (was_congested || rise_count >= RISING_SAMPLE_COUNT || is_long_queue);
         self.last_congestion.take_if(|(start, _)| now > *start + HISTORY_DURATION);
         if self.is_congested && !was_congested {
             self.last_congestion = Some((now, self.measure_results(latency).0));
@@ -276,8 +285,12 @@ impl CreditController {
 
     fn compute_total_grant(&mut self, context: &Context, load_percent: u8, replica_lag: Duration) -> Grant {
         let Estimate { mean_weight_per_s, peak_weight_per_s, base_latency, .. } = self.estimate;
+        // The results of a queue arrive together, and credits for a peak above the capacity would fill it again.
+        let load = f64::from(load_percent.max(1)) / 100.0;
+        let capacity_weight_per_s =
+            self.last_congestion.map_or(mean_weight_per_s / load, |(_, rate)| rate).max(mean_weight_per_s);
         let target_latency = self.estimate.compute_target_latency();
-        let credit_count = (peak_weight_per_s * target_latency.as_secs_f64())
+        let credit_count = (peak_weight_per_s.min(capacity_weight_per_s) * target_latency.as_secs_f64())
             .max(context.settings.min_in_flight_requests as f64);
         let limited_duration =
             self.track_limitation(context.now, self.divider.sum_weights() as f64 > credit_count);
@@ -290,9 +303,10 @@ impl CreditController {
         }
         // Stalls and a load that starts make credits scarce too, and a lower rate shortens neither. So a planned load keeps the
         // rate for which the busiest role has capacity.
-        let planned_weight_per_s = (context.map().get_expected_load().requests_per_s as f64)
+        let planned_weight_per_s = (PLANNED_RATE_FACTOR
+            * context.map().get_expected_load().requests_per_s as f64)
             .min(self.last_congestion.map_or(SPARE_RATE_FACTOR * peak_weight_per_s, |(_, rate)| rate))
-            .min(LIMITED_RATE_FACTOR * mean_weight_per_s * 100.0 / f64::from(load_percent.max(1)));
+            .min(LIMITED_RATE_FACTOR * peak_weight_per_s / load);
         let rate_factor = if limited_duration.is_some() { LIMITED_RATE_FACTOR } else { SPARE_RATE_FACTOR };
         let leased_weight_per_s = planned_weight_per_s.max(rate_factor * mean_weight_per_s);
         let lease_s = if self.is_congested { MAX_LEASE_S } else { credit_count / leased_weight_per_s };
@@ -315,6 +329,10 @@ impl CreditController {
             credit_count: (credit_count * factor) as u64,
             lease_us: (lease_s.min(MAX_LEASE_S) * 1e6) as u64,
             baseline: Baseline {
+                max_weight_per_s: (self.last_congestion.map(|(_, rate)| rate))
+                    .or((load_percent >= SATURATED_LOAD_PERCENT && limited_duration.is_some())
+                        .then_some(leased_weight_per_s))
+                    .map(|rate| rate as u64),
                 weight_per_s: mean_weight_per_s as u64,
                 latency_us: base_latency.as_micros() as u64,
             },
@@ -350,145 +368,4 @@ impl CreditController {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::CreditAccount;
-    use folkring_test_support::build_context;
-    use folkring_wire::{Role, Settings};
-
-    #[test]
-    fn new_leader_with_a_backlog_and_no_result_grants_the_minimum() {
-        let context = &mut build_context(Role::Sequencer, Settings::default());
-        let (mut controller, mut account) =
-            (CreditController::new(context.now), CreditAccount::new(&context.settings));
-        for now_ms in 0..3_000 {
-            context.now = Instant(now_ms * 1_000);
-            controller.record_demand(context, NodeId(1), account.take_demand(100_000), 0, Duration::ZERO);
-        }
-        assert_eq!(controller.grant().unwrap().credit_count, context.settings.min_in_flight_requests as u64);
-    }
-
-    /// The first results after the election are late and few.
-    #[test]
-    fn new_leader_continues_with_the_credits_of_its_predecessor() {
-        let context = &mut build_context(Role::Sequencer, Settings::default());
-        let mut controller = CreditController::new(Instant(5_000_000));
-        let baseline = Baseline { weight_per_s: 100_000, latency_us: 10_000 };
-        for now_ms in 5_000..5_120 {
-            context.now = Instant(now_ms * 1_000);
-            let demand = Demand { weight: 100, completed_weight: 1, latency_sum_us: 90_000, baseline };
-            controller.record_demand(context, NodeId(1), demand, 80, Duration::ZERO);
-            let grant = controller.grant().unwrap();
-            assert!((3_600..=4_000).contains(&grant.credit_count) && grant.lease_us < 25_000, "{grant:?}");
-        }
-    }
-
-    #[test]
-    fn baseline_of_an_idle_cluster_gives_a_backlog_the_minimum() {
-        let context = &mut build_context(Role::Sequencer, Settings::default());
-        let mut controller = CreditController::new(Instant(5_000_000));
-        let demand = Demand {
-            weight: 100_000,
-            baseline: Baseline { weight_per_s: 0, latency_us: 10_000 },
-            ..Demand::default()
-        };
-        for now_ms in 5_000..5_500 {
-            context.now = Instant(now_ms * 1_000);
-            controller.record_demand(context, NodeId(1), demand, 0, Duration::ZERO);
-        }
-        assert_eq!(controller.grant().unwrap().credit_count, context.settings.min_in_flight_requests as u64);
-    }
-
-    /// After a second without load, 20 writes per millisecond complete in 10 ms each.
-    #[test]
-    fn leases_guarantee_the_rate_of_a_planned_load_soon_after_its_start() {
-        let context = &mut build_context(Role::Sequencer, Settings::default());
-        let mut controller = CreditController::new(context.now);
-        for now_ms in 1_000..1_200 {
-            context.now = Instant(now_ms * 1_000);
-            let demand =
-                Demand { weight: 200, completed_weight: 20, latency_sum_us: 200_000, ..Demand::default() };
-            controller.record_demand(context, NodeId(1), demand, 0, Duration::ZERO);
-        }
-        let grant = controller.grant().unwrap();
-        assert!(grant.credit_count * 1_000 / grant.lease_us >= 20, "{grant:?}");
-    }
-
-    /// The load is 100 writes per millisecond at first, with a latency of 10 ms.
-    #[test]
-    fn burst_is_an_overload_even_without_a_reserve_but_a_loss_of_capacity_is_none() {
-        for (offered_count, completed_count, is_overloaded) in
-            [(150, 100, true), (100, 95, false), (150, 50, false)]
-        {
-            let context = &mut build_context(Role::Sequencer, Settings::default());
-            let (mut controller, mut weight) = (CreditController::new(context.now), 1_000);
-            for now_ms in 0..4_000 {
-                context.now = Instant(now_ms * 1_000);
-                let [offered_weight, completed_weight] =
-                    if now_ms < 3_000 { [100; 2] } else { [offered_count, completed_count] };
-                weight += offered_weight - completed_weight;
-                let latency_sum_us = completed_weight * 10_000;
-                let demand = Demand { weight, completed_weight, latency_sum_us, ..Demand::default() };
-                controller.record_demand(context, NodeId(1), demand, 0, Duration::ZERO);
-            }
-            assert_eq!(controller.is_overloaded(), is_overloaded, "{completed_count} of {offered_count}");
-        }
-    }
-
-    /// From the third second on, the latency rises from 10 to 210 ms, and no drain lowers it.
-    #[test]
-    fn queue_of_a_saturated_role_does_not_become_the_base_latency() {
-        for (load_percent, expected_us) in [(78, 30_000..30_001), (40, 100_000..210_000)] {
-            let context = &mut build_context(Role::Sequencer, Settings::default());
-            let mut controller = CreditController::new(context.now);
-            for now_ms in 0..12_000_u64 {
-                context.now = Instant(now_ms * 1_000);
-                let latency_sum_us = 10_000 + 20 * now_ms.saturating_sub(2_000);
-                let demand =
-                    Demand { weight: 100_000, completed_weight: 1, latency_sum_us, ..Demand::default() };
-                controller.record_demand(context, NodeId(1), demand, load_percent, Duration::ZERO);
-            }
-            assert!(!controller.exceeds_plan(context));
-            let grant = controller.grant().unwrap();
-            assert!(expected_us.contains(&grant.baseline.latency_us), "{grant:?} at {load_percent}%");
-        }
-    }
-
-    /// One gateway floods a cluster that acknowledges any load after 10 ms, but applies only 100 writes per millisecond.
-    #[test]
-    fn replicas_that_limit_the_throughput_stay_less_than_a_second_behind() {
-        let context = &mut build_context(Role::Sequencer, Settings::default());
-        let (mut controller, mut account) =
-            (CreditController::new(context.now), CreditAccount::new(&context.settings));
-        let (mut admitted_counts, mut backlogs) = (Vec::new(), vec![0_usize; 200]);
-        for now_ms in 0..20_000_usize {
-            context.now = Instant(now_ms as u64 * 1_000);
-            if let Some(admitted_ms) = now_ms.checked_sub(10) {
-                account.record_result(
-                    Instant(admitted_ms as u64 * 1_000),
-                    Duration::from_millis(10),
-                    admitted_counts[admitted_ms],
-                );
-                account.record_leader_result();
-            }
-            account.end_leases(context, false);
-            let (offered_count, mut admitted_count) = (if now_ms < 2_000 { 50 } else { 250 }, 0);
-            while admitted_count < offered_count && account.has_credit() {
-                account.take_credits(context.now, 1);
-                admitted_count += 1;
-            }
-            admitted_counts.push(admitted_count);
-            backlogs.push((backlogs[now_ms + 199] + admitted_count).saturating_sub(100));
-            // The replicas' report is 200 ms old.
-            let replica_lag = Duration::from_millis(backlogs[now_ms] as u64 / 100 + 200);
-            let demand = account.take_demand(250 * (offered_count - admitted_count));
-            controller.record_demand(context, NodeId(1), demand, 0, replica_lag);
-            account.grant = controller.grant().unwrap_or(account.grant);
-        }
-        let (minimum, maximum) = (backlogs[2_500..].iter().min(), backlogs.iter().max());
-        assert!(
-            minimum > Some(&0) && maximum < Some(&80_000),
-            "the backlog ranges from {minimum:?} to {maximum:?}"
-        );
-    }
-}
+mod tests;

@@ -4,8 +4,9 @@
 //! leader that received all of that at once would commit nothing until it had certified it. So only a window of these
 //! requests is in progress, and it fills in portions, the oldest requests first. Later ones queue behind them, except for cancels.
 //!
-//! The window grows with each request that completes, so it doubles in each round trip. The path can be several times longer after
-//! the fault than before it. A fixed window then carries less than the load, and the backlog never ends.
+//! The path can be several times longer after the fault than before it, and a fixed window then carries less than the load. So after
+//! the first result, the window includes the new requests, which the credits have admitted, and the backlog stops growing. Each request
+//! that completes enlarges the window too, which ends the backlog.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,6 +29,8 @@ pub(crate) struct Backlog {
     first_window_count: usize,
     /// The requests that have left the backlog since then.
     released_count: usize,
+    /// The new requests that have joined it.
+    arrived_count: usize,
     /// What remains of the current portion.
     portion_count: usize,
     portion_pacer: Pacer,
@@ -47,8 +50,9 @@ impl Proxy {
         if self.backlog.is_empty() {
             let credit_count = self.grant.map_or(0, |grant| grant.get_credit_count());
             self.backlog.first_window_count = 2 * credit_count.max(context.settings.min_in_flight_requests);
-            self.backlog.released_count = 0;
+            (self.backlog.released_count, self.backlog.arrived_count) = (0, 0);
         }
+        self.backlog.arrived_count += usize::from(request.arrived_at == context.now);
         self.backlog.requests.push_back(request);
     }
 
@@ -60,9 +64,12 @@ impl Proxy {
             + self.awaiting_log.len()
             + self.partitions.count_requests()
             + self.validator.count_recent_requests(context);
-        let Backlog { first_window_count, released_count, portion_count, portion_pacer, .. } =
-            &mut self.backlog;
-        let window_count = *first_window_count + released_count.saturating_sub(active_count);
+        let Backlog {
+            first_window_count, released_count, arrived_count, portion_count, portion_pacer, ..
+        } = &mut self.backlog;
+        let completed_count = released_count.saturating_sub(active_count);
+        let window_count =
+            *first_window_count + completed_count + if completed_count > 0 { *arrived_count } else { 0 };
         if portion_pacer.poll_periodic(
             context,
             context.get_tick_length().clamp(MAX_PORTION_INTERVAL / 5, MAX_PORTION_INTERVAL),

@@ -27,6 +27,8 @@ pub struct Grant {
 /// the backlog of the election would distort its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Baseline {
+    /// The rate that a recent congestion or a saturated role allows. A new leader's load does not show that limit yet.
+    pub max_weight_per_s: Option<u64>,
     /// The mean throughput of the whole cluster.
     pub weight_per_s: u64,
     pub latency_us: u64,

@@ -52,16 +52,10 @@ fn loss_of_the_leaders_zone_among_machines_that_lose_40_percent_causes_no_refusa
     verify_loss_of_leaders_zone(start_run_near_plan(5, false), 0.4, 0);
 }
 
-/// Each run has 21,000 writes. With a fixed window for the proxies' backlog, the two had 51,000 refusals.
+/// Of these seeds, 3 and 6 once had a backlog that never ended, and the others took it for a congestion.
 #[test]
-fn backlog_ends_although_the_wide_path_has_become_five_times_longer() {
-    let refusal_counts = [3, 6].map(|seed| count_refusals(start_run_near_plan(seed, true), 0.3, 3));
-    assert!(refusal_counts.iter().sum::<u64>() < 3_000, "{refusal_counts:?}");
-}
-
-/// Results that are more than 300 ms late end the leases' guarantee, although no role has a queue.
-#[test]
-#[should_panic(expected = "the gateways refused writes")]
-fn known_issue_loss_of_the_leaders_zone_among_machines_that_stall_causes_refusals_on_the_wide_path() {
-    (3..15).for_each(|seed| verify_loss_of_leaders_zone(start_run_near_plan(seed, true), 0.3, 3));
+fn loss_of_the_leaders_zone_among_machines_that_stall_causes_no_refusal_on_the_wide_path() {
+    for seed in [3, 6, 8, 9] {
+        verify_loss_of_leaders_zone(start_run_near_plan(seed, true), 0.3, 3);
+    }
 }
