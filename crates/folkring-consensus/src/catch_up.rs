@@ -1,19 +1,21 @@
 //! Paces the committed entries that a lagging follower receives, so that they do not saturate the leader.
 //!
-//! The rate is that of [`folkring_flow::catch_up`]. While commits stall they may depend on the follower, so
-//! nothing is paced then. To Raft, a paced append is a delayed message, and its window bounds the queue.
+//! The rate is that of [`folkring_flow::catch_up`], unless commits depend on a lagging follower. A short stall or a new term
+//! does not show that, and a whole backlog at once would stall the leader for long enough to depose it.
+//! To Raft, a paced append is a delayed message, and its window bounds the queue. See `journal/faults-under-load.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use folkring_flow::catch_up::{CatchUpBudget, Credit, compute_budget_bytes};
 use folkring_role::Context;
+use folkring_wire::Message;
 use folkring_wire::sequencer::membership::RaftId;
 use folkring_wire::sequencer::message::{Sender, SequencerMessage};
-use folkring_wire::{Instant, Message};
 use raft::eraftpb::{Message as LibraryMessage, MessageType};
 
 use crate::Consensus;
+use crate::timers::{ELECTION_TICKS, HEARTBEAT_TICKS};
 
 /// A follower that is current keeps the budget of this time, so a short lag is not paced.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(50);
@@ -36,9 +38,9 @@ impl PacedAppends {
 #[derive(Default)]
 pub(crate) struct CatchUpTimers {
     budget: CatchUpBudget,
-    /// The last index of the log at `awaited_since`.
+    /// The last index of the log at `awaited_tick`. Ticks do not count a stall of this process.
     awaited_index: u64,
-    awaited_since: Instant,
+    awaited_tick: usize,
 }
 
 impl Consensus {
@@ -50,22 +52,39 @@ impl Consensus {
         is_paced.then(|| message.entries.iter().map(|entry| entry.context.len() + entry.data.len()).sum())
     }
 
+    /// Whether the voters that are current are too few, or have committed nothing for half an election timeout.
+    fn needs_lagging_follower(&self) -> bool {
+        let tick_count = self.timers.tick_count;
+        let get_flag = |voter| match voter == self.raft_id() {
+            true => Some(self.is_recovering()),
+            false => (self.get_peer(voter))
+                .filter(|peer| {
+                    peer.paced_appends.queue.is_empty() && tick_count <= peer.heard_tick + 2 * HEARTBEAT_TICKS
+                })
+                .map(|peer| peer.sender.is_recovering),
+        };
+        tick_count >= self.catch_up_timers.awaited_tick + ELECTION_TICKS / 2
+            || !self.membership.is_quorum(get_flag)
+    }
+
     pub fn send_paced_appends(&mut self, context: &mut Context) {
-        let Sender { liveness, tick_clock, .. } = self.describe_sender(context);
-        let (now, log) = (context.now, &self.raft.store().log);
-        let timers = &mut self.catch_up_timers;
-        if log.applied().index() >= timers.awaited_index {
-            (timers.awaited_index, timers.awaited_since) = (log.get_last_index(), now);
+        if self.applied().index() >= self.catch_up_timers.awaited_index || !self.is_leader() {
+            self.catch_up_timers.awaited_index = self.log().get_last_index();
+            self.catch_up_timers.awaited_tick = self.timers.tick_count;
         }
-        let is_stalled = log.applied().term != self.raft.term
-            || now > timers.awaited_since + context.settings.election_timeout() / 4;
+        if !self.is_leader() {
+            return self.peers.values_mut().for_each(|peer| peer.paced_appends.queue.clear());
+        }
+        let Sender { liveness, tick_clock, .. } = self.describe_sender(context);
+        let is_needed = self.peers.values().any(|peer| !peer.paced_appends.queue.is_empty())
+            && self.needs_lagging_follower();
         let burst_bytes = compute_budget_bytes(context, MAX_BURST_DURATION);
         for (&follower, peer) in &mut self.peers {
             let PacedAppends { queue, credit } = &mut peer.paced_appends;
             while let Some((byte_count, mut message)) =
-                queue.pop_front_if(|_| is_stalled || !credit.is_exhausted())
+                queue.pop_front_if(|_| is_needed || !credit.is_exhausted())
             {
-                credit.spend_bytes(if is_stalled { 0 } else { byte_count });
+                credit.spend_bytes(if is_needed { 0 } else { byte_count });
                 // The follower would take the time in this queue for a delay of the leader.
                 (message.sender.liveness, message.sender.tick_clock) = (liveness, tick_clock);
                 context.send_message(follower, Message::Sequencer(message));
@@ -73,6 +92,8 @@ impl Consensus {
             credit.limit_bytes(burst_bytes);
         }
         let waiting = self.peers.values_mut().filter(|peer| !peer.paced_appends.queue.is_empty());
-        timers.budget.refill_credits(context, waiting.map(|peer| &mut peer.paced_appends.credit));
+        self.catch_up_timers
+            .budget
+            .refill_credits(context, waiting.map(|peer| &mut peer.paced_appends.credit));
     }
 }

@@ -19,7 +19,7 @@ pub(crate) struct Peer {
     pub sender: Sender,
     pub bounded_clock: RemoteClock,
     /// Liveness counts ticks rather than time, so that a pause of this process makes no peer look dead.
-    heard_tick: usize,
+    pub heard_tick: usize,
     /// The peer's flag in its last response to this leader.
     pub is_response_recovering: bool,
     /// The tick of that response.

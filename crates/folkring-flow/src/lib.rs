@@ -17,6 +17,7 @@
 mod account;
 pub mod catch_up;
 mod controller;
+mod paced_reads;
 mod replica_lag;
 mod turn_delay;
 
@@ -28,6 +29,7 @@ use folkring_wire::{Instant, NodeId};
 
 pub use self::account::CreditAccount;
 pub use self::controller::{CreditController, QUEUE_DELAY};
+pub use self::paced_reads::PacedReads;
 pub use self::replica_lag::ReplicaLagMeter;
 
 /// A sender that has been silent for this long needs no credits.

@@ -19,6 +19,7 @@ mod retention;
 mod store;
 
 use folkring_book::UnixMillis;
+use folkring_flow::PacedReads;
 use folkring_role::delay::estimate_own_delay;
 use folkring_role::{Context, DiskCompletion, NodeConfig, Pacer, RoleMachine};
 use folkring_storage::{LogPosition, Result};
@@ -29,7 +30,7 @@ use folkring_wire::map::{ExpiryTimes, LogSource, StripeId};
 use folkring_wire::order::{BodyName, Order};
 use folkring_wire::status::RoleStatus;
 use folkring_wire::stream::SubscriberMessage;
-use folkring_wire::stripe::StripeMessage;
+use folkring_wire::stripe::{JoinRequest, StripeMessage};
 use folkring_wire::{Instant, Message, NodeId};
 
 use self::carrier::Carrier;
@@ -60,6 +61,7 @@ pub struct LogServer {
     bounds_pacer: Pacer,
     /// The last `GetLogBounds` has no reply yet.
     is_awaiting_bounds: bool,
+    waiting_reads: PacedReads<JoinRequest>,
     reads: Vec<LogRead>,
     /// The reads whose disk job is running.
     join_count: usize,
@@ -86,6 +88,7 @@ impl LogServer {
             retention: Retention::default(),
             bounds_pacer: Pacer::default(),
             is_awaiting_bounds: false,
+            waiting_reads: PacedReads::default(),
             reads: Vec::new(),
             join_count: 0,
             blocked_entry: None,
@@ -123,6 +126,7 @@ impl LogServer {
                 return self.wait_for_bodies(context, entry);
             };
             self.compare_with_disk(&entry);
+            context.background_budget.observe_batch(context.now, &entry);
             self.log_time = entry.log_time;
             context.add_to_counter("log_server_published_bytes", part.transactions.len() as u64);
             self.relay.publisher.append_batch(context, part);
@@ -195,7 +199,7 @@ impl LogServer {
             StripeMessage::BodiesSynced(names) => self.carrier.record_syncs(context, from, names),
             StripeMessage::FetchBodies(names) => self.read_bodies(context, from, names),
             StripeMessage::FetchedBodies(bodies) => self.fetcher.handle_reply(context, from, bodies),
-            StripeMessage::JoinLog(request) => self.start_read(context, request),
+            StripeMessage::JoinLog(request) => self.handle_read(context, request),
             StripeMessage::ProbeCarrier { tag } => {
                 if self.carrier.has_two_disks(context) {
                     let own_delay = estimate_own_delay(context) + self.carrier.measure_sync_delay(context);

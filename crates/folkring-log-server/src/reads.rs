@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use folkring_role::background::OVERDUE_SHARE_FACTOR;
 use folkring_role::{Context, DiskLane};
 use folkring_storage::Result;
 use folkring_wire::batch::slice_batches;
@@ -25,7 +26,27 @@ pub(crate) struct LogRead {
 }
 
 impl LogServer {
-    pub(crate) fn start_read(&mut self, context: &mut Context, request: JoinRequest) {
+    /// Writes wait for the entries that are not stable, such as a witness's hints, so only the reads of older ones are paced.
+    pub(crate) fn handle_read(&mut self, context: &mut Context, request: JoinRequest) {
+        let JoinRequest { entries, slots, .. } = &request;
+        if entries
+            .first()
+            .is_none_or(|first| first.position.revision > self.relay.subscriber.stable_revision())
+        {
+            return self.start_read(context, request);
+        }
+        let body_bytes: usize =
+            entries.iter().map(|entry| Order::count_body_bytes(&entry.transactions)).sum();
+        // The bodies are received, and whole entries are sent again. A replica must finish while its machine log still buffers
+        // the later entries.
+        let byte_count =
+            if slots.is_some() { body_bytes / OVERDUE_SHARE_FACTOR as usize } else { 2 * body_bytes };
+        if !self.waiting_reads.try_push(byte_count, request) {
+            context.count_event("log_server_reads_dropped");
+        }
+    }
+
+    fn start_read(&mut self, context: &mut Context, request: JoinRequest) {
         let JoinRequest { requester, tag, ref entries, .. } = request;
         // A follower can retain more of the log than the leader.
         if let Some(last) = entries.iter().rfind(|entry| entry.position.index <= self.retention.first_index())
@@ -45,6 +66,9 @@ impl LogServer {
     }
 
     pub(crate) fn poll_reads(&mut self, context: &mut Context) {
+        while let Some(request) = self.waiting_reads.take_due_read(context) {
+            self.start_read(context, request);
+        }
         let stable_revision = self.relay.subscriber.stable_revision();
         let is_finished = |read: &mut LogRead| {
             read.missing_bodies.retain(|(_, ordered)| {

@@ -218,7 +218,7 @@ impl Sequencer {
             }
             Ok(Completion::Fetched { to, tag, reply }) => {
                 self.consensus.log_mut().finish_fetch();
-                context.send_message(to, Message::FetchedLog { tag, reply });
+                self.publication.send_fetch_reply(context, &self.consensus, to, tag, reply);
             }
             Ok(Completion::OrdersFetched(request)) => {
                 self.consensus.log_mut().finish_fetch();
@@ -407,6 +407,7 @@ impl RoleMachine for Sequencer {
             self.handover.poll_follower(context, &self.consensus);
             self.publication.poll_follower(context, &mut self.consensus);
         }
+        self.publication.send_paced_replies(context);
         self.consensus.send_paced_appends(context);
         // The cluster's metrics add up the values of all sequencers.
         let jump = self.consensus.applied().map.extension.time_jump.filter(|_| self.consensus.is_leader());

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use folkring_book::Revision;
 use folkring_consensus::Consensus;
+use folkring_flow::PacedReads;
 use folkring_role::{Context, Pacer};
 use folkring_stream::{Publisher, ReportAggregator};
 use folkring_wire::batch::Position;
@@ -29,6 +30,7 @@ pub(crate) struct Publication {
     tail_state: AppliedState,
     /// The reads that were forwarded to log servers.
     join_count: usize,
+    fetch_replies: PacedReads<(NodeId, Message)>,
 
     // The leader's state.
     heartbeat_pacer: Pacer,
@@ -61,8 +63,38 @@ pub(crate) fn is_served_by_followers(context: &Context, node_id: NodeId, message
 }
 
 impl Publication {
-    pub fn append_committed_batches(&mut self, context: &Context, consensus: &mut Consensus) {
-        consensus.drain_committed_batches().for_each(|batch| self.publisher.append_batch(context, batch));
+    pub fn append_committed_batches(&mut self, context: &mut Context, consensus: &mut Consensus) {
+        for batch in consensus.drain_committed_batches() {
+            context.background_budget.observe_batch(context.now, &batch);
+            self.publisher.append_batch(context, batch);
+        }
+    }
+
+    /// Writes wait for the entries that are not stable, such as a witness's hints, so only a reply with older ones is paced.
+    pub fn send_fetch_reply(
+        &mut self,
+        context: &mut Context,
+        consensus: &Consensus,
+        to: NodeId,
+        tag: u64,
+        reply: FetchReply,
+    ) {
+        let batches = if let FetchReply::Batches(batches) = &reply { &batches[..] } else { &[] };
+        let is_old =
+            batches.first().is_some_and(|first| first.position.revision <= consensus.stable_revision());
+        let (byte_count, message) =
+            (batches.iter().map(|batch| batch.count_bytes()).sum(), Message::FetchedLog { tag, reply });
+        if !is_old {
+            context.send_message(to, message);
+        } else if !self.fetch_replies.try_push(byte_count, (to, message)) {
+            context.count_event("sequencer_fetches_dropped");
+        }
+    }
+
+    pub fn send_paced_replies(&mut self, context: &mut Context) {
+        while let Some((to, message)) = self.fetch_replies.take_due_read(context) {
+            context.send_message(to, message);
+        }
     }
 
     pub fn clear_subscriptions(&mut self) {

@@ -1,10 +1,16 @@
 //! Nodes whose catch-up is slow compared with the log's growth, its retention or the controller's timeouts.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 
-use folkring_book::Operation;
+use folkring_book::{Operation, Revision};
 use folkring_shard::ShardMessage;
-use folkring_sim::{CrashKind, MILLISECOND, MessageFate, Microseconds, SECOND, SimulationConfig, Workload};
+use folkring_sim::{
+    CrashKind, Envelope, MILLISECOND, MessageFate, Microseconds, SECOND, SimulationConfig, Workload,
+};
+use folkring_wire::codec::encode_value;
+use folkring_wire::stream::FetchRequest;
 use folkring_wire::{Message, NodeId};
 
 use crate::fixture::{Fixture, run_configured_scenario};
@@ -156,4 +162,68 @@ fn replica_catches_up_over_a_link_that_needs_four_seconds_for_each_fetch() {
         is_healthy(fixture, replica)
     });
     assert!(reply_count >= Some(5), "reply_count is {reply_count:?}");
+}
+
+/// Counts the bytes of the messages that `is_counted` selects.
+fn count_bytes(fixture: &mut Fixture, is_counted: impl Fn(&Envelope) -> bool + 'static) -> Rc<Cell<usize>> {
+    let byte_count = Rc::new(Cell::new(0));
+    let recorded_count = byte_count.clone();
+    fixture.cluster.network.set_filter(move |envelope| {
+        if is_counted(envelope) {
+            recorded_count.set(recorded_count.get() + encode_value(&envelope.message).len());
+        }
+        MessageFate::Deliver
+    });
+    byte_count
+}
+
+/// Both the old and the new leader used to send the whole backlog at once, which on small machines deposed the new one.
+#[test]
+fn lagging_follower_stays_paced_during_a_change_of_the_leader() {
+    let mut config = SimulationConfig::new(0, 9, 1);
+    config.settings.catch_up_bytes_per_s = 50_000;
+    let fixture = &mut Fixture::new(config);
+    let [leader, follower] = [0, 4].map(|index| fixture.list_sequencers()[index]);
+    fixture.isolate_node(follower);
+    submit_posts(fixture, 4_000, MILLISECOND);
+    let byte_count = count_bytes(fixture, move |envelope| envelope.to == follower);
+    submit_posts(fixture, 200, MILLISECOND);
+    let ordinary_count = byte_count.take();
+    for is_paused in [true, false] {
+        fixture.cluster.set_paused(leader, is_paused);
+        submit_posts(fixture, 100, MILLISECOND);
+    }
+    assert_ne!(fixture.list_sequencers()[0], leader);
+    let revision = fixture.cluster.get_status(follower).unwrap().revision;
+    assert!(revision.0 < 2_000, "the follower has reached revision {revision}");
+    assert!(byte_count.get() < 3 * ordinary_count, "{} bytes instead of {ordinary_count}", byte_count.get());
+}
+
+/// At half of a core and 5 ms per MB, a node sends 100 MB/s.
+#[test]
+fn reads_of_old_log_are_background_work_while_the_cluster_clears() {
+    for stripe_count in [0, 1] {
+        let mut config = SimulationConfig::new(0, 3, 1);
+        config.set_wide_layout(stripe_count, 0);
+        let fixture = &mut Fixture::new(config);
+        post_large_offers(fixture, 120);
+        let (gateway, follower) = (fixture.gateways[0], fixture.list_sequencers()[1]);
+        // Each entry then has several transactions.
+        submit_posts(fixture, 1_000, MILLISECOND / 20);
+        let byte_count = count_bytes(fixture, move |envelope| {
+            envelope.to == gateway && matches!(envelope.message, Message::FetchedLog { .. })
+        });
+        for tag in 0..30 {
+            let message = Message::FetchLog { tag, request: FetchRequest::AfterRevision(Revision(0)) };
+            fixture.cluster.deliver_message(Envelope { from: gateway, to: follower, message });
+        }
+        let [early_count, total_count] = [100, 900].map(|duration_ms| {
+            fixture.run_for(duration_ms * MILLISECOND);
+            byte_count.get()
+        });
+        assert!(
+            total_count > 30_000_000 && early_count < total_count / 2,
+            "{early_count} of {total_count} bytes arrive in 100 ms with stripe_count {stripe_count}"
+        );
+    }
 }
