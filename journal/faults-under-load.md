@@ -5,4 +5,80 @@
 1. One return of the leader's failure domain [cost a gap of 534 ms and 29,329 refusals](refusals-after-a-takeover.md#on-real-machines-again), and that run's logs are lost. What stops the log after a return, and which rule then lowers the credits?
 2. What do a returning log server, cache, replica, proxy and domain cost on the wide path, and which machine does the catch-up load?
 
-Neither the simulator nor local machines charge for packets, so this needs the same 100 servers. The build logs each node's counters, bytes and longest pause every 100 ms.
+Neither the simulator nor local machines charge for packets, so this needs the same 100 servers. The build logged each node's counters, bytes and longest pause every 100 ms, and the leader's
+credit samples. It was `e0fbd5f0` with the client's fix below, and 24 generators with four cores ran it. One run lost the leader's domain seven times at 1.5 times the base load. The other had three stripes and
+two partitions at scale 5. It cut the power of a log server, a cache, a storage machine and a proxy, and then lost the leader's domain twice.
+
+## Timeouts after a loss were the client's
+
+They continued at a falling rate for the whole fault, and hardly showed in the p99. So they were the workload's duplicates and retries, which go to the client's *standby*. The [shared rule](standing-alternatives.md) watches
+only the active gateway. A silent standby was replaced, but its writes waited for their timeout, and every second successor was in the lost zone too.
+
+A late write at any other gateway now causes a probe. If that gateway stays silent for four round trips and the hedge delay while the active one answers, its writes are sent again. The next standby avoids the zone of
+the latest failure. In the model of 96 clients, the slowest write after a zone's loss went from 2,097 ms to below 200. On the cluster, seven losses had 57 timeouts instead of 7,580, apart from one generator that stalled in the warmup.
+
+*Failure:* without the round trips in that timeout, clients 100 ms away took every standby for silent.
+
+## A return deposed the leader
+
+Returns cost gaps of up to 264 ms, and the run had 11 elections for 7 faults. The worst shows the chain:
+
+| Second | Log |
+|---|---|
+| 6.97 | Two followers return, 4 s behind. Their catch-up is paced. |
+| 7.00 | The leader hands over. It had been slow for a while, but a handover needs a quorum without it. |
+| 7.00 to 7.14 | The **old** leader sends 21 MB, and the new one 21 MB, where 0.6 MB per 100 ms is usual. Nothing commits. |
+| 7.2 to 7.5 | Gateways read the feed's log from the sequencers, 53 times 1 MB in this second. The new leader serves 15 reads at once, and pauses for 107 ms. |
+| 7.43 | It is taken over. |
+
+Appends were paced "unless commits stall", and a term without a commit counted as a stall. That held for the deposed leader too, which flushed its queues. A stall of 80 ms had the same effect, and the flush then prolonged it.
+
+- A sequencer that no longer leads drops its queued appends. A leader ends the pacing only if the current voters that it hears are no quorum, or after half an election timeout of its *own running time* without a commit.
+  The cost is 160 instead of 80 ms when a voter's disk stalls while another voter lags.
+- Reads that begin before the stable revision are [background work](background-work.md), on the sequencer that replies and on the log server that adds the bodies. Hints and the entries of a lost stripe are not
+  stable, and writes wait for them, so they are not paced. A replica's read has four times the share, because it must finish while its machine log still buffers the later entries.
+
+*Rejected by arithmetic:* one byte budget at the sequencers for both layouts. At scale 10, the replicas of one zone need 15 times the log's rate just to keep pace, so any budget that protects the log servers could never end.
+
+*Wrong guess:* that a lagging replica loads one log server. The reads rotate: a storage machine's return took 63 reads in 5 s over nine servers, and no second was slower for it. So a log server still builds whole entries for one slice.
+The refill of a restarted log server, 871 bodies in 5 s, did not show either. **The earlier p99 of 1,057 ms and 6,650 failed attempts after such a return were one generator's stall:** all of the timeouts were its own, and its send delay had a p99 of 1,384 ms.
+
+## The credits took a stall for a queue
+
+On the wide path, a return cost 34,493 refusals, and the start of the load 13,389. No role was above 72%.
+
+| Cause | Evidence | Rule now |
+|---|---|---|
+| A returning gateway reports results that are seconds old, and one sample above 300 ms was a congestion. The leases then guaranteed 217,000 of 275,000 writes/s for 2 s. | The mean was 119 ms just before, and single results had 4 s. | A result counts with at most 600 ms. A congestion needs two samples above 300 ms, of which the second is no lower. The backlog of a stall completes oldest first, so its latency falls. |
+| The capacity was estimated as the *mean* of 2 s divided by the load. At the start of a load and in a burst, that mean is too low. | 178,000 guaranteed at a throughput of 227,000 | It uses the latest throughput, and is limited to 1.25 times the plan instead of the plan itself. |
+| A proxy's backlog grew while its window doubled, because new requests queued behind it. | Simulated: `validation` of 260 to 420 ms for a second | After the first result, the window includes the new requests. |
+
+The second row is probably also the backlog with which [an earlier run at scale 7](wide-path-on-real-machines.md#the-recalibrated-layout) began: for 6 s its slow writes waited about a second in `admission`, and then three stalled generators repeated 1.6 million attempts. That run had no credit log.
+
+| Refusals in eight simulated seeds, when the leader's zone fails and all machines lose 30% | Wide path |
+|---|---|
+| Before | 3 of 8 seeds, up to 463 |
+| With the backlog's window and the limit of 600 ms | 3 of 8, up to 504 |
+| And with two samples | 0 |
+
+### What that did to a real loss of capacity
+
+`queue_stays_short_when_the_capacity_falls_below_the_ordinary_load` failed with two samples. Over eight seeds, both layouts and a half and a third of the capacity, it turned out to have passed by the luck of its seed.
+
+| Each row adds to the one above | Of 32 runs, those with a cancel p99 within 250 ms and enough throughput | Runs in which 1% of the cancels failed |
+|---|---|---|
+| Before | 14 | 4 |
+| Two samples, and the latest throughput | 7 | 6 |
+| After a congestion, the credits follow no peak above its throughput | 20 | 1 |
+| That limit also follows from the load, and leases may reach 1.25 times the plan | 11 | 6 |
+| **A new leader inherits the throughput of a recent congestion** | 23 | 1 |
+| **Or the rate that its saturated predecessor allowed** | **31** | 1 |
+
+A queue caused an election or a handover. The successor had a follower's load, doubled the leases, and built the next queue. The baseline that gateways repeat to a new leader now carries the limit.
+
+*Failure:* raising a congestion's limit to the highest throughput since then, as BBR does. Results arrive in bursts after a drain, and the cancel p99 went from 122 to 409 ms.
+
+## Smaller changes
+
+- **One needless takeover did not double the timeout,** because its backoff fell below one period at once. It now does for 10 s. When all machines lose 30% of their time, 4 of 8 seeds changed the leader twice in 10 s before this, where the scenario allows once. Three of those involve a handover, which this does not change.
+- **A proxy leaves a slow carrier at once.** It used to leave with a probability of a third per comparison, which protects a standby from load. A stripe's other servers store every body anyway.

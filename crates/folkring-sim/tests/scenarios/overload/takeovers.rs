@@ -107,7 +107,7 @@ fn stalls_that_recur_under_every_leader_cause_few_takeovers() {
         run.offer_load(1, 100);
         run.fixture.cluster.set_paused(leader, false);
     }
-    assert_eq!(run.get_counter("sequencer_takeovers"), 3);
+    assert_eq!(run.get_counter("sequencer_takeovers"), 2);
 }
 
 #[test]
