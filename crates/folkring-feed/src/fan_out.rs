@@ -5,6 +5,9 @@
 
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
+use tokio::time::Instant;
+
+use crate::frame_interval::MAX_FRAME_INTERVAL;
 
 /// Another task waits for at most this many socket writes. Fewer would let a busy event loop delay the feed.
 const WAKES_PER_ROUND: usize = 8;
@@ -30,8 +33,10 @@ impl FanOut {
     pub async fn wake_waiters<T>(&self, mut receiver: watch::Receiver<T>) {
         while receiver.changed().await.is_ok() {
             let waiters = std::mem::take(&mut *self.waiters.lock());
+            // On a saturated runtime each round waits for every connection, and stale solvers would add to the load.
+            let deadline = Instant::now() + MAX_FRAME_INTERVAL;
             for (index, waiter) in waiters.into_iter().enumerate() {
-                if index > 0 && index % WAKES_PER_ROUND == 0 {
+                if index > 0 && index % WAKES_PER_ROUND == 0 && Instant::now() < deadline {
                     // The runtime resumes this task after it has run the others and polled the sockets.
                     tokio::task::yield_now().await;
                 }
@@ -50,7 +55,7 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn other_task_waits_for_few_subscribers() {
         let (fan_out, ring) = (Arc::new(FanOut::default()), watch::Sender::new(0));
         let (frame_sender, mut sent_frames) = mpsc::unbounded_channel();
@@ -79,6 +84,23 @@ mod tests {
         tokio::task::yield_now().await;
         ring.send_replace(7);
         write.await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_round_wakes_all_remaining_subscribers() {
+        let (fan_out, (ring, receiver)) = (FanOut::default(), watch::channel(0));
+        let (senders, mut wakeups): (Vec<_>, Vec<_>) = (0..100).map(|_| oneshot::channel()).unzip();
+        *fan_out.waiters.lock() = senders;
+        ring.send_replace(1);
+        let mut wake_waiters = std::pin::pin!(fan_out.wake_waiters(receiver));
+        for expected_count in [WAKES_PER_ROUND, 100 - WAKES_PER_ROUND] {
+            assert!(futures::poll!(&mut wake_waiters).is_pending());
+            assert_eq!(
+                wakeups.iter_mut().filter_map(|wakeup| wakeup.try_recv().ok()).count(),
+                expected_count
+            );
+            tokio::time::advance(MAX_FRAME_INTERVAL).await;
+        }
     }
 
     #[test]

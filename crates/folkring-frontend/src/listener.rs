@@ -18,7 +18,7 @@ use hyper_util::server::conn::auto;
 use rustix::process::{Resource, getrlimit};
 use rustls::ServerConnection;
 use tokio::io::{AsyncRead, AsyncWrite, copy_bidirectional_with_sizes, duplex};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -121,19 +121,11 @@ pub async fn accept_connections(listener: TcpListener, tls: Option<TlsAcceptor>,
         let (server, tls, activity) = (server.clone(), tls.clone(), withdrawal.track_activity());
         tokio::spawn(async move {
             let _guards = (permit, activity, GaugeGuard::new(&server.service.metrics.connection_count));
-            let raise_limit =
-                |connection: &mut ServerConnection| connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
             let timer = &AuthenticationTimer { accepted_at: Instant::now(), has_valid_token: false.into() };
-            let serve = async {
-                match tls {
-                    None => server.serve_connection(shape_client_socket(socket), timer).await,
-                    Some(tls) => match timeout(HANDSHAKE_TIMEOUT, tls.accept_with(socket, raise_limit)).await
-                    {
-                        Ok(Ok(socket)) => server.serve_with_merged_writes(socket, timer).await,
-                        Ok(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
-                        Err(_) => tracing::debug!("a client's TLS handshake timed out"),
-                    },
-                }
+            // Each way of serving is boxed, so that thousands of idle connections hold only the state of their own.
+            let serve = match &tls {
+                None => server.serve_connection(shape_client_socket(socket), timer).boxed(),
+                Some(tls) => server.serve_tls_connection(tls, socket, timer).boxed(),
             };
             tokio::select! {
                 () = serve => {}
@@ -172,6 +164,26 @@ fn create_connection_builder() -> auto::Builder<TokioExecutor> {
 }
 
 impl Server {
+    async fn serve_tls_connection(
+        self: &Arc<Self>,
+        tls: &TlsAcceptor,
+        socket: TcpStream,
+        timer: &AuthenticationTimer,
+    ) {
+        let raise_limit =
+            |connection: &mut ServerConnection| connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+        let serve = match Box::pin(timeout(HANDSHAKE_TIMEOUT, tls.accept_with(socket, raise_limit))).await {
+            Ok(Ok(socket)) if socket.get_ref().1.alpn_protocol() == Some(b"h2") => {
+                self.serve_with_merged_writes(Box::new(socket), timer).boxed()
+            }
+            // HTTP/1.1 writes all that it has at once. A pipe would cost each member's stream its buffers.
+            Ok(Ok(socket)) => self.serve_connection(Box::new(socket), timer).boxed(),
+            Ok(Err(error)) => return tracing::debug!(%error, "a client's TLS handshake failed"),
+            Err(_) => return tracing::debug!("a client's TLS handshake timed out"),
+        };
+        serve.await;
+    }
+
     /// The HTTP/2 library writes each data frame of 256 bytes or more by itself, and a packet to another machine
     /// costs far more than a copy. So it writes to a pipe, from which all that has accumulated is sent together.
     async fn serve_with_merged_writes(
