@@ -67,3 +67,10 @@ A patch logged every message with the leader's clock. These are the ms since the
 | A feed gateway has the entry, which the next one confirms | 28.2 | 40.0 | 100.5 |
 
 Each hop takes 1 to 2 ms, and an idle round trip 1.3. So this stage has no slack left, other than its number of hops.
+
+## Questions for a third cluster
+
+3. With these changes, the frame relays and the cheaper roles, does the whole workload of 120 s meet a p99 of 150 ms with the derived tick?
+4. What does the loss of the leader, a log server or a cache cost at scale 10?
+5. Does the write gateways' stale filter still pay? Scale 20 is planned without it.
+6. Does scale 5 with 16 wants meet 150 ms within 3 GiB per machine?
