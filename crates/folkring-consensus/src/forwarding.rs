@@ -8,7 +8,7 @@
 //! acknowledges only once per Raft tick.
 //!
 //! When the log is fast enough to saturate the leader, all followers form one [`chain`]. A commit then takes one more hop,
-//! and the failure of one of the first two pauses it for up to two heartbeats. See `journal/log-distribution.md`.
+//! and a silent failure of one of the first two pauses it for up to two heartbeats. See `journal/log-distribution.md`.
 
 pub mod chain;
 
@@ -34,6 +34,13 @@ impl Consensus {
             if progress.is_none_or(|progress| progress.matched < required_index) {
                 peer.direct_until_tick = self.timers.tick_count + DIRECT_TICKS;
             }
+        }
+    }
+
+    /// For a follower whose connection has closed. The next entry repairs the chain without waiting for a heartbeat.
+    pub(crate) fn exclude_follower(&mut self, follower: folkring_wire::NodeId) {
+        if let Some(peer) = self.peers.get_mut(&follower) {
+            peer.direct_until_tick = self.timers.tick_count + DIRECT_TICKS;
         }
     }
 

@@ -63,6 +63,8 @@ impl Consensus {
     pub fn handle_link_down(&mut self, peer: NodeId) {
         if !self.is_leader() && self.get_leader() == Some(peer) {
             self.failure_detector.expire_deadline();
+        } else if self.is_leader() {
+            self.exclude_follower(peer);
         }
     }
 

@@ -4,7 +4,7 @@
 //! cluster is healthy again, and only one machine's clock differs from the shared time source.
 //! [`FaultKind::LostLog`] goes beyond that, and includes the operator's response.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use folkring_book::{SLOT_COUNT, Slot};
 use folkring_gateway::ReadRequest;
@@ -17,7 +17,7 @@ use rand::{
 };
 
 use crate::{
-    Cluster, MILLISECOND, Microseconds, SECOND, Simulation,
+    Cluster, MILLISECOND, Microseconds, PlannedStop, SECOND, Simulation,
     cluster::{create_machine_address, generate_long_delay},
     queue::EventQueue,
     trace,
@@ -72,6 +72,8 @@ pub enum FaultKind {
     LayoutChange,
     /// An operator halts the market, suspends a member or sets a quota for a short time.
     Control,
+    /// SIGTERM stops one machine, several or all, and the leader among them hands over.
+    PlannedStop,
 }
 
 #[derive(Debug)]
@@ -216,6 +218,12 @@ impl FaultInjector {
                 trace!(cluster, "fault: {command:?}");
                 clients.submit_read(cluster, ReadRequest::Admin(command), None);
             }
+            FaultKind::PlannedStop => {
+                let nodes = select_nodes(cluster).into_iter();
+                let machine_ids =
+                    BTreeSet::from_iter(nodes.map(|node_id| cluster.hosts[&node_id].machine_id));
+                self.stop_machines(simulation, &Vec::from_iter(machine_ids), duration);
+            }
             FaultKind::LayoutChange => simulation.request_random_width(),
             FaultKind::Control => simulation.start_random_control(duration),
             // Undetected corruption could be on the only replica that has a transaction.
@@ -234,6 +242,28 @@ impl FaultInjector {
                     self.inject_node_fault(cluster, kind, node_id, repair_time);
                 }
             }
+        }
+    }
+
+    fn stop_machines(
+        &mut self,
+        simulation: &mut Simulation,
+        machine_ids: &[MachineId],
+        duration: Microseconds,
+    ) {
+        let mut stop = PlannedStop::new(&mut simulation.cluster, machine_ids);
+        for step_ms in 1.. {
+            if stop.poll(&mut simulation.cluster) {
+                break;
+            }
+            simulation.run_workload(1, 0);
+            simulation.run_for(step_ms * MILLISECOND);
+        }
+        let cluster = &mut simulation.cluster;
+        cluster.count_event("simulated_planned_stops");
+        for node_id in cluster.list_nodes_of_machines(machine_ids) {
+            self.repairs
+                .schedule_event(cluster.now + duration, Repair::Node(FaultKind::PlannedStop, node_id));
         }
     }
 

@@ -16,6 +16,7 @@ mod history;
 mod lost_log;
 mod operator;
 mod queue;
+mod restart;
 mod runner;
 mod simulation;
 mod time_source;
@@ -31,6 +32,7 @@ pub use cluster::{
 pub use config::SimulationConfig;
 pub use failover::{FailoverOptions, FailoverReport, FailoverStage, FailureSignal, measure_failover};
 pub use faults::FaultKind;
+pub use restart::PlannedStop;
 pub use runner::{RunOptions, SeedFailure, Summary, run_seed, run_seeds};
 pub use simulation::Simulation;
 pub use width::LayoutKind;

@@ -16,7 +16,11 @@ impl Cluster {
 
     /// Returns `None` unless the node is running with that role.
     pub fn get_role<T: folkring_role::RoleMachine>(&mut self, node_id: NodeId) -> Option<&mut T> {
-        Some(self.hosts.get_mut(&node_id)?.process.as_mut()?.node.as_role()?.0)
+        Some(self.get_node(node_id)?.as_role()?.0)
+    }
+
+    pub fn get_node(&mut self, node_id: NodeId) -> Option<&mut folkring_protocol::Node> {
+        Some(&mut self.hosts.get_mut(&node_id)?.process.as_mut()?.node)
     }
 
     pub fn get_first_map(&self) -> Arc<ClusterMap> {

@@ -1,5 +1,7 @@
 //! Restarts of sequencers that need no operator, and similar ones that must still wait.
 
+mod rolling;
+
 use folkring_sim::{CrashKind, MILLISECOND, MessageFate, SECOND};
 use folkring_storage::MemoryDiskSnapshot;
 use folkring_wire::NodeId;

@@ -34,9 +34,8 @@ impl Hosts {
 
     /// Returns the reason why the machine is not ready.
     fn check_ready(&self, index: usize) -> Result<(), String> {
-        let machine = self.directory.get_machine(folkring_wire::MachineId(index as u32));
-        let map = self.directory.read_map().unwrap();
-        folkring_host::readiness::probe_own_machine(&machine, map).unwrap().map_or(Ok(()), Err)
+        let output = self.build_machine_command(index).arg("--check-ready").output().unwrap();
+        output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
     }
 
     fn count_supervisor_starts(&self, index: usize) -> usize {
