@@ -93,6 +93,7 @@ fn shipped_workloads_are_valid() {
         "mostly-clearing",
         "faults",
         "fault-matrix",
+        "rolling-restart",
         "wide-faults",
         "gray-faults",
         "overload",

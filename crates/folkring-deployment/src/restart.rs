@@ -3,8 +3,6 @@
 //! The machines restart in the waves of [`plan_restart_wave`], each only when every machine is ready. The command keeps no state:
 //! a supervisor completes its restart without it, so it can be interrupted and repeated at any time.
 
-mod waves;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -12,9 +10,9 @@ use anyhow::{Result, anyhow, bail, ensure};
 use folkring_host::installation::{get_invoked_path, select_executable};
 use folkring_host::operator::{Operator, find_leader};
 use folkring_host::readiness::{MachineReadiness, fetch_readiness};
+use folkring_topology::plan_restart_wave;
 use folkring_wire::{MachineId, NodeId};
 
-use self::waves::plan_restart_wave;
 use crate::directory::ClusterDirectory;
 use crate::local::{LocalCluster, LocalClusterOptions};
 use crate::status::fetch_cluster_status;
@@ -28,6 +26,10 @@ const MAX_READINESS_AGE: Duration = Duration::from_secs(2);
 /// The restart stops early when a restarted node has exited this often in a row.
 const MAX_FAILURE_COUNT: u32 = 5;
 const MAX_LISTED_PROBLEM_COUNT: usize = 10;
+/// A longer wait is reported, and again at this interval.
+const WAIT_REPORT_INTERVAL: Duration = Duration::from_secs(30);
+const SILENCE_PROBLEM: &str = "no sequencer answers, and nothing was changed. To upgrade release 0.2.0, stop `folkring machine` on \
+    every host, and start the new binary";
 
 type Problems = BTreeMap<MachineId, String>;
 
@@ -45,16 +47,16 @@ pub fn restart_machines(
     machine_ids: &[MachineId],
     timeout: Duration,
     mut report_restart: impl FnMut(MachineId),
+    report_wait: &dyn Fn(&str),
 ) -> Result<Vec<RestartWave>> {
     let mut restart =
-        Restart { directory, operator: directory.open_operator()?.with_long_timeout(), timeout };
+        Restart { directory, operator: directory.open_operator()?.with_long_timeout(), timeout, report_wait };
     let map = directory.read_map()?;
     if !map.is_local {
-        wait_until(timeout.min(SILENCE_TIMEOUT), || {
+        wait_until(timeout.min(SILENCE_TIMEOUT), report_wait, || {
             restart.operator.refresh_map()?;
             let is_silent = restart.operator.fetch_sequencer_views()?.is_empty();
-            Ok(is_silent.then(|| {
-"no sequencer answers, and nothing was changed. To upgrade release 0.2.0, stop `folkring machine` on every host, and start the new binary".to_owned()}))
+            Ok(is_silent.then(|| SILENCE_PROBLEM.to_owned()))
         })?;
     } else if let Err(error) = check_wire_versions(directory) {
         ensure!(machine_ids.is_empty(), error);
@@ -86,7 +88,6 @@ pub fn restart_machines(
         if wave.is_empty() {
             return Ok(waves);
         }
-        pending.retain(|machine_id| !wave.contains(machine_id));
         machines = (restart.restart_wave(&wave, &machines).and_then(|()| restart.wait_until_ready(&[])))
             .map_err(|error| {
                 anyhow!(
@@ -95,18 +96,16 @@ pub fn restart_machines(
                     describe_remainder(&pending)
                 )
             })?;
+        pending.retain(|machine_id| !wave.contains(machine_id));
         wave.iter().copied().for_each(&mut report_restart);
         waves.push(RestartWave { machine_ids: wave, duration_s: start.elapsed().as_secs_f64() });
     }
 }
 
 fn describe_remainder(pending: &BTreeSet<MachineId>) -> String {
-    if pending.is_empty() {
-        return "That was the last wave.".to_owned();
-    }
     let ids = Vec::from_iter(pending.iter().map(MachineId::to_string)).join(" ");
     format!(
-        "When the cluster is healthy, repeat the command, or restart only the rest with `folkring cluster restart {ids}`."
+        "When the cluster is healthy, repeat the command, or continue from this wave with `folkring cluster restart {ids}`."
     )
 }
 
@@ -119,6 +118,8 @@ struct Restart<'a> {
     directory: &'a ClusterDirectory,
     operator: Operator,
     timeout: Duration,
+    /// Receives what a long wait is for.
+    report_wait: &'a dyn Fn(&str),
 }
 
 impl Restart<'_> {
@@ -137,7 +138,7 @@ impl Restart<'_> {
         exempt_ids: &[MachineId],
     ) -> Result<BTreeMap<MachineId, MachineReadiness>> {
         let (mut machines, mut problems, mut polled_at) = (BTreeMap::new(), Problems::new(), None::<Instant>);
-        wait_until(self.timeout, || {
+        wait_until(self.timeout, self.report_wait, || {
             let is_outdated = polled_at.is_none_or(|time| time.elapsed() > MAX_READINESS_AGE);
             let replies =
                 self.poll_machines(|machine_id| is_outdated || problems.contains_key(machine_id))?;
@@ -147,7 +148,7 @@ impl Restart<'_> {
                     !exempt_ids.contains(machine_id) || machine.replies.is_empty()
                 })
                 .filter_map(|(&machine_id, machine)| {
-                    Some((machine_id, machine.find_problem(self.operator.map())?))
+                    Some((machine_id, machine.find_serving_problem(self.operator.map())?))
                 })
                 .collect();
             machines.extend(replies);
@@ -189,7 +190,7 @@ impl Restart<'_> {
         let old_ids = BTreeSet::from_iter(previous_replies.map(|reply| reply.supervisor_id));
         let mut problems = Problems::from_iter(wave.iter().map(|&machine_id| (machine_id, String::new())));
         let mut inspected_at = Instant::now();
-        wait_until(self.timeout, || {
+        wait_until(self.timeout, self.report_wait, || {
             let (machines, mut contacts) =
                 (self.poll_machines(|machine_id| problems.contains_key(machine_id))?, Vec::new());
             problems.clear();
@@ -198,7 +199,7 @@ impl Restart<'_> {
                 contacts.extend(select_contact(&machine).filter(|_| is_old));
                 let problem = match is_old {
                     true => Some("it has not restarted; see its supervisor.log".to_owned()),
-                    false => machine.find_problem(self.operator.map()),
+                    false => machine.find_serving_problem(self.operator.map()),
                 };
                 problems.extend(problem.map(|problem| (machine_id, problem)));
             }
@@ -236,13 +237,22 @@ impl Restart<'_> {
 }
 
 /// Polls until `find_problem` finds none. A poll of many machines is expensive, so polling takes at most half of the time.
-fn wait_until(timeout: Duration, mut find_problem: impl FnMut() -> Result<Option<String>>) -> Result<()> {
+fn wait_until(
+    timeout: Duration,
+    report_wait: &dyn Fn(&str),
+    mut find_problem: impl FnMut() -> Result<Option<String>>,
+) -> Result<()> {
     let start = Instant::now();
+    let mut reported_at = start;
     loop {
         let poll_start = Instant::now();
         let Some(problem) = find_problem()? else { return Ok(()) };
         if start.elapsed() > timeout {
             bail!("after {timeout:?}, {problem}");
+        }
+        if reported_at.elapsed() > WAIT_REPORT_INTERVAL {
+            reported_at = Instant::now();
+            report_wait(&problem);
         }
         std::thread::sleep(poll_start.elapsed().clamp(POLL_INTERVAL, 10 * POLL_INTERVAL));
     }

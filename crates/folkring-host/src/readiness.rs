@@ -36,6 +36,16 @@ impl MachineReadiness {
     /// Returns why the machine is not ready. A machine with an empty disk starts from the bundle's map, so only the
     /// replies tell which nodes it must run.
     pub fn find_problem(&self, map: &ClusterMap) -> Option<String> {
+        self.find_node_problem(map, |_| true)
+    }
+
+    /// Like [`Self::find_problem`], but ignores the nodes that are joining. Nothing depends on them yet, and in a large cluster
+    /// the controller nearly always moves some node.
+    pub fn find_serving_problem(&self, map: &ClusterMap) -> Option<String> {
+        self.find_node_problem(map, |node_id| !map.joining_nodes.contains_key(node_id))
+    }
+
+    fn find_node_problem(&self, map: &ClusterMap, is_required: impl Fn(&NodeId) -> bool) -> Option<String> {
         let Some(newest) = self.replies.values().max_by_key(|reply| reply.map_version) else {
             return Some("no node answers".to_owned());
         };
@@ -47,7 +57,7 @@ impl MachineReadiness {
         };
         match newest.machine_nodes.is_empty() {
             true => Some("the cluster map assigns no node to it".to_owned()),
-            false => newest.machine_nodes.iter().find_map(describe_node),
+            false => newest.machine_nodes.iter().filter(|id| is_required(id)).find_map(describe_node),
         }
     }
 }
@@ -87,6 +97,17 @@ mod tests {
             (NodeId(node_id), NodeReadiness { supervisor_id: 1, map_version, machine_nodes, problem })
         });
         MachineReadiness { replies: replies.collect() }.find_problem(&ClusterMap::default())
+    }
+
+    #[test]
+    fn only_a_probe_waits_for_a_joining_node() {
+        let machine_nodes = vec![NodeId(1), NodeId(2)];
+        let reply = NodeReadiness { supervisor_id: 1, map_version: 1, machine_nodes, problem: None };
+        let machine = MachineReadiness { replies: [(NodeId(1), reply)].into() };
+        let map = ClusterMap { joining_nodes: [(NodeId(2), None)].into(), ..ClusterMap::default() };
+        assert_eq!(machine.find_problem(&map).unwrap(), "node 2: no answer");
+        assert_eq!(machine.find_serving_problem(&map), None);
+        assert!(machine.find_serving_problem(&ClusterMap::default()).is_some());
     }
 
     #[test]

@@ -11,6 +11,7 @@ use std::path::PathBuf;
 
 use folkring_api::v1;
 use folkring_wire::map::REPLICA_COUNT;
+use folkring_wire::status::SHARD_MINORITY_CONDITION;
 use folkring_wire::{ClusterMap, Role};
 use serde::{Deserialize, Serialize};
 
@@ -146,10 +147,13 @@ impl ClusterStatus {
         self.list_nodes().any(|node| node.is_leader)
     }
 
-    /// Whether there is a leader and every node works. Other problems can remain, such as the different settings
+    /// Whether there is a leader and every node works. Nodes that are asked directly can be ahead of their reports, so the
+    /// leader must also have stopped describing a shard by its replicas' startup. Other problems can remain, such as the different settings
     /// during a rolling restart; `state` covers those too.
     pub fn is_healthy(&self) -> bool {
-        self.has_leader() && self.list_nodes().all(|node| node.healthy)
+        self.has_leader()
+            && self.list_nodes().all(|node| node.healthy)
+            && !self.problems.iter().any(|problem| problem.contains(SHARD_MINORITY_CONDITION))
     }
 
     /// Whether every gateway serves requests for every shard.

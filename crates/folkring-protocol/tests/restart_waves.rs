@@ -6,7 +6,6 @@ use folkring_topology::{TopologyOptions, plan_cluster, plan_restart_wave};
 use folkring_wire::map::Load;
 use folkring_wire::{ClusterMap, MachineId, NodeId, Role};
 
-
 /// With 25 s for each, 1,000 machines restart within five minutes.
 const MAX_WAVE_COUNT: usize = 12;
 

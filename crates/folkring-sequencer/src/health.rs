@@ -7,7 +7,7 @@ use folkring_consensus::Consensus;
 use folkring_controller::health::HealthTable;
 use folkring_role::{Context, Pacer};
 use folkring_wire::map::REPLICA_COUNT;
-use folkring_wire::status::{ClusterStatus, LOST_LOG_CONDITION};
+use folkring_wire::status::{ClusterStatus, LOST_LOG_CONDITION, SHARD_MINORITY_CONDITION};
 use folkring_wire::{Message, NodeId, ShardId};
 
 use crate::leader::Leader;
@@ -80,7 +80,7 @@ fn describe_refusing_shards(context: &Context, leader: &Leader) -> Vec<String> {
             Some(Refusal::DiskFull) => "has a full disk and accepts only cancels",
             Some(Refusal::Overloaded) => "refuses writes until a lagging shard has caught up or has hints",
             Some(_) => "is fenced: it refuses writes until two of its replicas have caught up",
-            None if impaired_count > REPLICA_COUNT / 2 => "has fewer than two healthy replicas",
+            None if impaired_count > REPLICA_COUNT / 2 => SHARD_MINORITY_CONDITION,
             None => return None,
         };
         Some(format!("shard {shard_id} {condition}"))

@@ -69,15 +69,23 @@ impl Simulation {
     pub fn measure_longest_gap(&self, start: Microseconds) -> (Microseconds, Microseconds) {
         let mut commit_times = vec![start];
         for request in &self.clients.requests {
-            let Some(first) = request.attempts.first().filter(|attempt| attempt.sent_at >= start) else { continue };
+            let Some(first) = request.attempts.first().filter(|attempt| attempt.sent_at >= start) else {
+                continue;
+            };
             let mut results = request.attempts.iter().filter_map(|attempt| attempt.result.as_ref());
-            match results.find(|(result, _)| matches!(result, WriteResult::Committed(_) | WriteResult::Rejected(_))) {
+            match results
+                .find(|(result, _)| matches!(result, WriteResult::Committed(_) | WriteResult::Rejected(_)))
+            {
                 Some(&(WriteResult::Committed(_), time)) => commit_times.push(time),
                 Some(_) => {}
                 None => panic!("the write that was sent at {} us has no verdict", first.sent_at),
             }
         }
         commit_times.sort_unstable();
-        commit_times.windows(2).map(|pair| (pair[1] - pair[0], pair[0])).max().unwrap_or((self.cluster.now - start, start))
+        commit_times
+            .windows(2)
+            .map(|pair| (pair[1] - pair[0], pair[0]))
+            .max()
+            .unwrap_or((self.cluster.now - start, start))
     }
 }

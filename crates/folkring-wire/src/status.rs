@@ -171,6 +171,8 @@ pub struct ClusterStatus {
 
 /// How the status of a cluster without a leader describes a voter with an empty or corrupt disk.
 pub const LOST_LOG_CONDITION: &str = "has lost its log";
+/// How the leader describes a shard of which two replicas are silent or have last reported a problem.
+pub const SHARD_MINORITY_CONDITION: &str = "has fewer than two healthy replicas";
 pub const COMMIT_INDEX_GAUGE: &str = "sequencer_commit_index";
 
 /// The revision before which a replica cannot serve retained revisions because it was copied later, or else 0.

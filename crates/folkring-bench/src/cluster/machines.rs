@@ -153,7 +153,7 @@ impl Servers for ClusterMachines {
             FaultKind::Restart => {
                 let machine_ids = Vec::from_iter(machine_ids.iter().copied().map(MachineId));
                 let timeout = Duration::from_secs_f64(fault.duration_s);
-                return restart_machines(&self.directory, &machine_ids, timeout, |_| {}).map(drop);
+                return restart_machines(&self.directory, &machine_ids, timeout, |_| {}, &|_| {}).map(drop);
             }
         };
         self.get_local()?.inject_fault(machine_ids, local_fault)

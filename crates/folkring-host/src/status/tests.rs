@@ -119,3 +119,13 @@ fn adds_machines_to_the_nodes_and_shards_of_a_problem() {
         )
     );
 }
+
+#[test]
+fn healthy_nodes_do_not_suffice_while_the_leader_has_their_reports_from_the_startup() {
+    let nodes = vec![super::NodeStatus { is_leader: true, healthy: true, ..Default::default() }];
+    let machines = vec![super::MachineStatus { nodes, ..Default::default() }];
+    let mut status = super::ClusterStatus { machines, ..Default::default() };
+    assert!(status.is_healthy());
+    status.problems.push(format!("shard 0 on machines 0, 1, 2 {}", super::SHARD_MINORITY_CONDITION));
+    assert!(!status.is_healthy());
+}

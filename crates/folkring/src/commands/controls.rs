@@ -143,7 +143,7 @@ pub fn format_controls(controls: &v1::Controls, max_count: usize) -> String {
         0 => format!("\n{title} {}", entries.join(", ")),
         omitted_count => format!("\n{title} {} and {omitted_count} more", entries.join(", ")),
     };
-    let members = controls.suspended_member_ids.iter().take(max_count).map(u64::to_string);
+    let members = controls.suspended_member_ids.iter().take(max_count).map(|id| format!("member {id}"));
     let rates = controls.writes_per_s.iter().take(max_count);
     let rates = rates.map(|(subject, rate)| format!("{rate} writes/s for {}", subject.escape_debug()));
     let offer_limit = controls.open_offers_per_member.map(|limit| format!("{limit} open offers per member"));

@@ -58,7 +58,9 @@ pub fn run(command: Command, globals: &Globals) -> Result<()> {
         Command::Restart { machine_ids, timeout } => {
             let machine_ids: Vec<_> = machine_ids.into_iter().map(MachineId).collect();
             let progress = create_progress_bar(0, "{spinner} {pos} machines restarted {elapsed}");
-            let waves = restart_machines(&directory, &machine_ids, timeout, |_| progress.inc(1))?;
+            let report_wait = |problem: &str| progress.suspend(|| eprintln!("Still waiting: {problem}"));
+            let waves =
+                restart_machines(&directory, &machine_ids, timeout, |_| progress.inc(1), &report_wait)?;
             let machine_count = progress.position();
             let duration_s = progress.elapsed().as_secs_f64();
             drop(progress);

@@ -1,1 +1,0 @@
-pub use folkring_topology::plan_restart_wave;
