@@ -54,6 +54,7 @@ use self::reads::Reads;
 pub use self::request::{BatchSummary, GatewayOutput, ReadError, ReadRequest, ReadResponse};
 use self::result_pacer::ResultPacer;
 pub use self::result_pacer::STREAMED_TICKET_FLAG;
+pub use self::sequence_map::SequenceMap;
 pub use self::stale_filter::StaleFilter;
 use self::unstable_log::UnstableLog;
 
@@ -128,6 +129,7 @@ impl Gateway {
     /// Starts loading the memory that [`Self::screen_write`] reads for the writes of `batch`.
     pub fn prefetch_batch<T>(&self, batch: &PreparedBatch<T>) {
         batch.prefetch_contents().iter().for_each(|leg| self.filter.prefetch_entry(leg.offer_id));
+        batch.list_writes().for_each(|write| self.filter.load_loop_id(write));
     }
 
     pub fn submit_write(&mut self, context: &mut Context, ticket: u64, write: PreparedWrite) {

@@ -45,6 +45,11 @@ impl<T> PreparedBatch<T> {
         self.writes.push((write, value, self.legs.len() - first_leg_index));
     }
 
+    /// The proposals lack their legs.
+    pub(crate) fn list_writes(&self) -> impl Iterator<Item = &PreparedWrite> {
+        self.writes.iter().map(|(write, ..)| write)
+    }
+
     /// Starts loading the whole batch, and returns the legs of all its proposals.
     pub(crate) fn prefetch_contents(&self) -> &[Leg] {
         prefetch_slice(&self.legs);

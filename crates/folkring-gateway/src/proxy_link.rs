@@ -121,7 +121,7 @@ impl ProxyLink {
             unsent: Vec::new(),
             batch_weight: 0,
             batch_sent_at: Instant::default(),
-            sent: SequenceMap::new(),
+            sent: SequenceMap::default(),
             sent_batches: VecDeque::new(),
             hedged_until: None,
             in_flight_weight: 0,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 const MIN_VACANCY_LIMIT: usize = 4096;
 const MAX_VACANCIES_PER_VALUE: usize = 3;
 
-pub(crate) struct SequenceMap<V> {
+pub struct SequenceMap<V> {
     first_key: u64,
     /// By the key's offset from `first_key`.
     ring: VecDeque<Option<V>>,
@@ -17,11 +17,13 @@ pub(crate) struct SequenceMap<V> {
     stragglers: BTreeMap<u64, V>,
 }
 
-impl<V> SequenceMap<V> {
-    pub fn new() -> Self {
+impl<V> Default for SequenceMap<V> {
+    fn default() -> Self {
         Self { first_key: 0, ring: VecDeque::new(), ring_value_count: 0, stragglers: BTreeMap::new() }
     }
+}
 
+impl<V> SequenceMap<V> {
     pub fn is_empty(&self) -> bool {
         self.ring_value_count == 0 && self.stragglers.is_empty()
     }
@@ -91,7 +93,7 @@ mod tests {
 
     #[test]
     fn keeps_old_and_reinserted_keys_without_a_slot_for_each_later_one() {
-        let mut map = SequenceMap::new();
+        let mut map = SequenceMap::default();
         for key in 1..=100_000_u64 {
             map.insert(key, key);
             let old_key = key.saturating_sub(10);

@@ -107,6 +107,20 @@ impl StaleFilter {
         }
     }
 
+    /// A hash set cannot be prefetched, but the cache misses of consecutive lookups overlap.
+    #[inline]
+    pub(crate) fn load_loop_id(&self, write: &PreparedWrite) {
+        if matches!(write.request.operation, Operation::Propose(_)) {
+            std::hint::black_box(self.has_loop_id(write));
+        }
+    }
+
+    #[inline]
+    fn has_loop_id(&self, write: &PreparedWrite) -> bool {
+        let fingerprint = LoggedRequest::from(write.digest).fingerprint;
+        self.loop_ids.iter().any(|ids| ids.contains(&fingerprint))
+    }
+
     /// Also summarizes `batch`, so that a gateway without feed subscribers decodes it only here.
     pub fn apply_batch(&mut self, batch: &CommittedBatch) -> BatchSummary {
         let mut summary = BatchSummary::default();
@@ -181,8 +195,7 @@ impl StaleFilter {
         let mut legs = proposal.legs.iter().enumerate();
         let rejection =
             legs.find_map(|(index, leg)| Some(self.check_leg(leg, proposal.version_check)?.with_leg(index)))?;
-        let fingerprint = LoggedRequest::from(write.digest).fingerprint;
-        (!self.loop_ids.iter().any(|ids| ids.contains(&fingerprint))).then_some(rejection)
+        (!self.has_loop_id(write)).then_some(rejection)
     }
 
     fn check_leg(&self, leg: &Leg, version_check: VersionCheck) -> Option<Rejection> {

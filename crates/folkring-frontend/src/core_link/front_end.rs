@@ -7,7 +7,7 @@ use std::time::Instant;
 use folkring_api::classify_result;
 use folkring_book::{Leg, WriteResult};
 use folkring_gateway::intake::MAX_SUBMISSIONS_PER_POLL;
-use folkring_gateway::{Gateway, GatewayOutput, STREAMED_TICKET_FLAG};
+use folkring_gateway::{Gateway, GatewayOutput, STREAMED_TICKET_FLAG, SequenceMap};
 use folkring_role::{Context, RoleMachine};
 use folkring_wire::{Stage, StageTimes};
 use slab::Slab;
@@ -30,8 +30,10 @@ pub struct FrontEnd {
     pub statistics: Option<StatisticsLink>,
     /// Cancels, and everything else.
     channels: [mpsc::UnboundedReceiver<Submission>; 2],
-    /// Keyed by ticket, without a write's flag. The core answers each ticket exactly once, so keys can be reused.
-    writes: Slab<PendingWrite>,
+    /// Keyed by ticket, without its flag.
+    writes: SequenceMap<PendingWrite>,
+    last_write_key: u64,
+    /// Keyed by ticket. The core answers each ticket exactly once, so keys can be reused.
     reads: Slab<ReadSender>,
     outboxes: Outboxes,
     spare_legs: Vec<Leg>,
@@ -64,7 +66,8 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
     let front_end = FrontEnd {
         statistics: None,
         channels,
-        writes: Slab::new(),
+        writes: SequenceMap::default(),
+        last_write_key: 0,
         reads: Slab::new(),
         outboxes: Outboxes::default(),
         spare_legs: Vec::new(),
@@ -116,7 +119,7 @@ impl FrontEnd {
     fn submit_to_core(&mut self, submission: Submission, core: &mut Gateway, context: &mut Context) {
         match submission {
             Submission::Write(write, pending) => {
-                core.submit_write(context, (self.writes.insert(pending) as u64) << 1, write)
+                core.submit_write(context, self.create_ticket(pending), write)
             }
             Submission::Batch(writes, results, permit) => {
                 self.submit_batch(writes, results, permit.group.message.arrival_time, core, context)
@@ -133,6 +136,12 @@ impl FrontEnd {
                 let _ = sender.send(context.counters().clone().into_iter().collect());
             }
         }
+    }
+
+    fn create_ticket(&mut self, pending: PendingWrite) -> u64 {
+        self.last_write_key += 1;
+        self.writes.insert(self.last_write_key, pending);
+        self.last_write_key << 1
     }
 
     fn submit_batch(
@@ -152,7 +161,7 @@ impl FrontEnd {
             match core.screen_write(context, write) {
                 Some(result) => self.complete_write(pending, result, StageTimes::default(), now),
                 None => {
-                    let ticket = (self.writes.insert(pending) as u64) << 1 | STREAMED_TICKET_FLAG;
+                    let ticket = self.create_ticket(pending) | STREAMED_TICKET_FLAG;
                     core.admit_write(context, ticket, write);
                 }
             }
@@ -182,7 +191,7 @@ impl FrontEnd {
         for output in core.drain_outputs() {
             match output {
                 GatewayOutput::Write { ticket, result, stage_times } => {
-                    let pending = self.writes.remove(ticket as usize >> 1);
+                    let pending = self.writes.remove(&(ticket >> 1)).expect("the core answers a ticket once");
                     self.complete_write(pending, result, stage_times, now)
                 }
 
@@ -202,6 +211,7 @@ impl FrontEnd {
                 }
             }
         }
+        self.writes.shrink_storage();
         if !core.is_holding_results() {
             self.outboxes.send_results();
         }
