@@ -117,11 +117,15 @@ impl Driver {
     /// Only the workload has a schedule to keep, so only then do the worker and its links preempt other threads.
     fn set_stage(&mut self, stage: Stage) {
         // A large machine often runs the servers too, which these threads would delay. So there only the workers
-        // preempt, and only if they are too many to always find an idle core; see `journal/core-affinity.md`.
+        // preempt, and only if they are too many and too busy to always find an idle core. Otherwise that priority and
+        // a fixed core only lengthen the tail on a host that withholds cores; see `journal/core-affinity.md`.
+        const MIN_PREEMPTING_REQUESTS_PER_CORE_S: f64 = 6_000.0;
         const MAX_CORES_PER_PREEMPTING_WORKER: usize = 4;
         let (is_running, core_count) = (matches!(stage, Stage::Running(_)), self.core_count);
         let is_small_machine = core_count <= MAX_SMALL_MACHINE_CORE_COUNT;
-        let is_busy = core_count <= MAX_CORES_PER_PREEMPTING_WORKER * self.context.list_local_workers().len();
+        let is_busy = core_count <= MAX_CORES_PER_PREEMPTING_WORKER * self.context.list_local_workers().len()
+            && self.context.workload.find_peak_requests_per_s() / self.context.options.generator_count as f64
+                >= MIN_PREEMPTING_REQUESTS_PER_CORE_S * core_count as f64;
         let network_priority =
             if is_running && is_small_machine { Priority::Network } else { Priority::Ordinary };
         Handle::current().spawn(async move { set_thread_priority(network_priority) });
