@@ -7,7 +7,6 @@
 //! retry also waits for a *check*: a read of the revocation version that started after it arrived. All retries of one
 //! tick share a check, and it runs while the first attempt does.
 
-use std::collections::hash_map::Entry;
 use std::hash::{Hash, Hasher};
 
 use folkring_book::{Refusal, Subject, UnknownCause, WriteResult};
@@ -15,7 +14,7 @@ use folkring_role::{Context, Pacer};
 use folkring_wire::StageTimes;
 use folkring_wire::map::Authorization;
 use folkring_wire::task::{PreparedWrite, Response};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::GatewayOutput;
 
@@ -61,7 +60,8 @@ struct Retry {
 
 #[derive(Default)]
 pub(crate) struct Joins {
-    /// Has an entry for each first attempt without a result.
+    /// Those without a result. Few have retries, so they are kept apart, in fewer cache lines.
+    first_attempts: FxHashSet<JoinKey>,
     retries: FxHashMap<JoinKey, Vec<Retry>>,
     /// Retries that have a result and may still lack their check.
     completed: Vec<(Retry, WriteResult)>,
@@ -80,30 +80,22 @@ pub(crate) struct Joins {
 impl Joins {
     pub(crate) fn add_attempt(&mut self, context: &Context, ticket: u64, write: &PreparedWrite) -> Attempt {
         let Some(key) = JoinKey::new(write) else { return Attempt::First };
-        match self.retries.entry(key) {
-            Entry::Vacant(entry) => {
-                entry.insert(Vec::new());
-                Attempt::First
-            }
-            Entry::Occupied(_) if self.waiting_count >= context.settings.max_queued_requests => {
-                Attempt::Excess
-            }
-            Entry::Occupied(entry) => {
-                let (subject, authorization) = (write.request.subject.clone(), write.authorization);
-                entry.into_mut().push(Retry {
-                    ticket,
-                    subject,
-                    authorization,
-                    check_id: self.started_check_id + 1,
-                });
-                (self.needs_check, self.waiting_count) = (true, self.waiting_count + 1);
-                Attempt::Joined
-            }
+        if self.first_attempts.insert(key) {
+            return Attempt::First;
         }
+        if self.waiting_count >= context.settings.max_queued_requests {
+            return Attempt::Excess;
+        }
+        let (subject, authorization) = (write.request.subject.clone(), write.authorization);
+        let retry = Retry { ticket, subject, authorization, check_id: self.started_check_id + 1 };
+        self.retries.entry(key).or_default().push(retry);
+        (self.needs_check, self.waiting_count) = (true, self.waiting_count + 1);
+        Attempt::Joined
     }
 
     pub(crate) fn record_result(&mut self, key: JoinKey, result: &WriteResult) {
-        for retry in self.retries.remove(&key).expect("a first attempt has an entry and one result") {
+        assert!(self.first_attempts.remove(&key), "a first attempt has an entry and one result");
+        for retry in self.retries.remove(&key).unwrap_or_default() {
             self.completed.push((retry, result.clone()));
             self.has_changed = true;
         }
@@ -118,9 +110,10 @@ impl Joins {
     /// A map keeps the capacity of its last burst, after which every access to its few entries misses the CPU's cache.
     /// Call it when a batch has been added, because the map is then at its largest.
     pub(crate) fn shrink_storage(&mut self) {
-        let entry_count = self.retries.len().max(128);
-        if self.retries.capacity() > 8 * entry_count {
-            self.retries.shrink_to(2 * entry_count);
+        let entry_count = self.first_attempts.len().max(128);
+        if self.first_attempts.capacity() > 8 * entry_count {
+            self.first_attempts.shrink_to(2 * entry_count);
+            self.retries.shrink_to_fit();
         }
     }
 

@@ -9,7 +9,9 @@ use folkring_book::{
     Leg, OfferId, OfferStatus, Operation, Rejection, RejectionCause, Revision, VersionCheck,
 };
 use folkring_role::context::{MemoryAdvisor, reserve_vector};
-use folkring_wire::batch::{Change, CommittedBatch, Detail, LoggedRequest};
+use folkring_wire::batch::{
+    Change, ChangeVisitor, CommittedBatch, LoggedRequest, LoggedTerms, TransactionReader,
+};
 use folkring_wire::task::PreparedWrite;
 use rustc_hash::FxHashSet;
 
@@ -40,6 +42,39 @@ const MAX_SMALL_PAGE_COUNT: usize = 1024;
 /// nothing else; see `journal/role-limits.md`.
 const GROUP_CHANGE_COUNT: usize = 256;
 
+/// What the filter has read of a batch and not yet recorded. Empty between batches.
+#[derive(Default)]
+struct PendingChanges {
+    /// Each change with its revision and whether it is an edit.
+    changes: Vec<(Revision, Change, bool)>,
+    loop_ids: Vec<u32>,
+    summary: BatchSummary,
+}
+
+impl ChangeVisitor<'_> for PendingChanges {
+    #[inline(always)]
+    fn visit_request(&mut self, request: &LoggedRequest, is_loop: bool) {
+        if is_loop {
+            self.loop_ids.push(request.fingerprint);
+        }
+    }
+
+    #[inline(always)]
+    fn visit_post(&mut self, _: Revision, _: &Change, _: &LoggedTerms, _: &[u8]) {
+        self.summary.change_count += 1;
+    }
+
+    #[inline(always)]
+    fn visit_edit(&mut self, revision: Revision, change: &Change, _: &LoggedTerms, _: &[u8]) {
+        self.changes.push((revision, *change, true));
+    }
+
+    #[inline(always)]
+    fn visit_progress(&mut self, revision: Revision, change: &Change) {
+        self.changes.push((revision, *change, false));
+    }
+}
+
 pub struct StaleFilter {
     entry_count: usize,
     /// Direct-mapped by offer id.
@@ -52,9 +87,7 @@ pub struct StaleFilter {
     /// The revision after which each segment starts. The second is the floor.
     segment_starts: [Revision; 2],
     segment_capacity: usize,
-    /// Each change with its revision and whether it is an edit. Empty between batches.
-    pending_changes: Vec<(Revision, Change, bool)>,
-    pending_loop_ids: Vec<u32>,
+    pending: PendingChanges,
 }
 
 impl StaleFilter {
@@ -79,8 +112,7 @@ impl StaleFilter {
             loop_ids: Default::default(),
             segment_starts: [start; 2],
             segment_capacity: entry_count / 5,
-            pending_changes: Vec::new(),
-            pending_loop_ids: Vec::new(),
+            pending: PendingChanges::default(),
         }
     }
 
@@ -123,26 +155,16 @@ impl StaleFilter {
 
     /// Also summarizes `batch`, so that a gateway without feed subscribers decodes it only here.
     pub fn apply_batch(&mut self, batch: &CommittedBatch) -> BatchSummary {
-        let mut summary = BatchSummary::default();
-        batch.visit_transactions(|transaction| {
-            let is_loop = matches!(transaction.detail, Detail::Loop { .. });
-            summary.loop_count += u64::from(is_loop);
-            summary.change_count += transaction.changes.len() as u64;
-            if self.pages.is_empty() {
-                return;
-            }
-            if is_loop && let Some(request) = &transaction.request {
-                self.pending_loop_ids.push(request.fingerprint);
-            }
-            let is_edit = matches!(transaction.detail, Detail::Terms(_));
-            let changes = transaction.changes.iter().filter(|change| change.previous_version.0 != 0);
-            self.pending_changes.extend(changes.map(|change| (transaction.revision, *change, is_edit)));
-            if self.pending_changes.len() >= GROUP_CHANGE_COUNT {
+        let mut reader = TransactionReader::new(&batch.transactions);
+        while reader.visit_changes(&mut self.pending).is_some() {
+            if self.pending.changes.len() >= GROUP_CHANGE_COUNT {
                 self.record_pending_changes();
             }
-        });
+        }
         self.record_pending_changes();
-        self.loop_ids[0].extend(self.pending_loop_ids.drain(..));
+        let loop_count = self.pending.loop_ids.len() as u64;
+        let summary = BatchSummary { loop_count, ..std::mem::take(&mut self.pending.summary) };
+        self.loop_ids[0].extend(self.pending.loop_ids.drain(..).filter(|_| !self.pages.is_empty()));
         if self.loop_ids[0].len() > self.segment_capacity {
             self.loop_ids.swap(0, 1);
             self.loop_ids[0].clear();
@@ -152,6 +174,10 @@ impl StaleFilter {
     }
 
     fn record_pending_changes(&mut self) {
+        self.pending.summary.change_count += self.pending.changes.len() as u64;
+        if self.pages.is_empty() {
+            return self.pending.changes.clear();
+        }
         if self.allocated_page_count >= MAX_SMALL_PAGE_COUNT
             && self.page_entry_bits == PAGE_ENTRY_BITS
             && self.advise_huge_pages.is_some()
@@ -159,10 +185,10 @@ impl StaleFilter {
             self.page_entry_bits = LARGE_PAGE_ENTRY_BITS;
             self.pages = vec![None; self.entry_count.div_ceil(1 << LARGE_PAGE_ENTRY_BITS)];
         }
-        let mut changes = std::mem::take(&mut self.pending_changes);
+        let mut changes = std::mem::take(&mut self.pending.changes);
         changes.iter().for_each(|(_, change, _)| self.prefetch_entry(change.offer_id));
         changes.drain(..).for_each(|change| self.record_change(change));
-        self.pending_changes = changes;
+        self.pending.changes = changes;
     }
 
     fn record_change(&mut self, (revision, change, is_edit): (Revision, Change, bool)) {
