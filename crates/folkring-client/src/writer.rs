@@ -10,6 +10,7 @@ use folkring_api::stream_codec::append_tagged_write;
 use folkring_api::v1::{self, Outcome, Reason};
 use folkring_api::{MAX_BATCH_WRITE_COUNT, MAX_REQUEST_BYTES};
 use folkring_book::Refusal;
+use folkring_book::store::prefetch_address;
 use folkring_client_core::selection::GatewaySelector;
 use folkring_client_core::writes::{Batch, FinishedWrite, Route, WriteScheduler};
 use folkring_timer::DeadlineTimer;
@@ -35,6 +36,8 @@ const MESSAGE_BYTES: usize = 32 << 10;
 const SLOW_MESSAGE_BYTES: usize = 4 << 10;
 const SLOW_RESULT_US: u64 = 1_000_000;
 const USUAL_WRITE_BYTES: usize = 144;
+/// The cache misses of the lookups for this many results overlap.
+const PREFETCHED_WRITE_COUNT: usize = 16;
 /// About the time that a thread needs to wake up.
 const TIMER_RESOLUTION_US: u64 = if cfg!(target_os = "linux") { 200 } else { 1_000 };
 
@@ -131,6 +134,12 @@ pub(crate) fn build_failure_result(outcome: Outcome, error: Error) -> v1::WriteR
 fn find_stream(streams: &mut [(Arc<Gateway>, WriteStream)], gateway_index: usize) -> &mut WriteStream {
     let stream = streams.iter_mut().find(|(gateway, _)| gateway.index == gateway_index);
     &mut stream.expect("the scheduler lists the gateway of each batch and probe").1
+}
+
+fn prefetch_submission(submission: &Submission) {
+    for offset in (0..size_of::<Submission>()).step_by(64) {
+        prefetch_address(std::ptr::from_ref(submission).wrapping_byte_add(offset));
+    }
 }
 
 fn add_tag(tag: u64, result: v1::WriteResult) -> v1::TaggedResult {
@@ -252,8 +261,14 @@ impl Writer {
                 if let Some(v1::ProbeReply { send_time_us, delay_us }) = batch.probe_reply {
                     self.scheduler.handle_probe_reply(gateway.index, send_time_us, delay_us.into(), now_us);
                 }
-                for tagged in batch.results {
-                    self.handle_result(gateway, tagged, now_us);
+                let mut results = batch.results.into_iter();
+                while results.len() > 0 {
+                    let next_results = results.as_slice().iter().take(PREFETCHED_WRITE_COUNT);
+                    next_results
+                        .filter_map(|tagged| self.scheduler.get_payload(tagged.tag))
+                        .for_each(prefetch_submission);
+                    let group = results.by_ref().take(PREFETCHED_WRITE_COUNT);
+                    group.for_each(|tagged| self.handle_result(gateway, tagged, now_us));
                 }
             }
             StreamEvent::Closed(outcome, error) => {
@@ -422,7 +437,7 @@ impl Writer {
             |tag| &self.scheduler.get_payload(tag).expect("a new batch has only pending writes").write;
         // A gateway takes the cancels of a message first, but reads the messages in order.
         if tags.len() > self.max_message_write_count {
-            tags.sort_by_key(|&tag| !get_write(tag).is_cancel);
+            tags.sort_by_cached_key(|&tag| !get_write(tag).is_cancel);
         }
         let mut tags = tags.into_iter();
         while tags.len() > 0 {

@@ -11,11 +11,11 @@ use super::deferred::DeferredQueue;
 use super::handoff::Handoff;
 use super::proposal_list::ScheduledProposal;
 use super::request::{PendingRequest, Purpose, RequestHandle};
-use super::request_store::RequestStore;
+use super::request_store::{PREFETCH_DISTANCE, RequestStore};
 use super::timers::TimerQueue;
 use crate::clock::ms_to_us;
 use crate::history_file::History;
-use crate::system::{Link, Request, Response, Sender};
+use crate::system::{Link, Request, Response, Sender, TimedResponses};
 use crate::workload::{Random, seed_random};
 
 /// A response is still accepted this long after its attempt was sent.
@@ -205,7 +205,9 @@ impl Dispatcher {
 
     /// Makes a request due. Its latency is measured from `scheduled_us`, which must not be in the future.
     pub fn release_request(&mut self, handle: RequestHandle, scheduled_us: u64) {
-        self.requests.prefetch_request(handle);
+        if self.due_requests.len() < PREFETCH_DISTANCE {
+            self.requests.prefetch_request(handle);
+        }
         self.due_requests.push((handle, Some(scheduled_us)));
     }
 
@@ -238,8 +240,23 @@ impl Dispatcher {
         let mut handles = std::mem::take(&mut self.due_requests);
         // A late response may have ended a request that waits for its retry.
         handles.retain(|&(handle, _)| self.requests.is_pending(handle));
+        // After a stall the due requests exceed the CPU's cache, so each batch is finished before the next is read.
+        handles.chunks(self.max_batch_size).for_each(|batch| self.send_batch(batch, now_us, observer));
+        let has_sent = !handles.is_empty();
+        handles.clear();
+        self.due_requests = handles;
+        has_sent
+    }
+
+    fn send_batch(
+        &mut self,
+        handles: &[(RequestHandle, Option<u64>)],
+        now_us: u64,
+        observer: &mut impl Observer,
+    ) {
         let first_tag = self.first_tag + self.attempts.len() as u64;
-        for &(handle, scheduled_us) in &handles {
+        for (index, &(handle, scheduled_us)) in handles.iter().enumerate() {
+            handles.get(index + PREFETCH_DISTANCE).inspect(|next| self.requests.prefetch_request(next.0));
             self.attempts.push_back(Some(OpenAttempt { handle, sent_at_us: now_us }));
             let request = &mut self.requests[handle];
             request.scheduled_us = scheduled_us.unwrap_or(request.scheduled_us);
@@ -266,14 +283,7 @@ impl Dispatcher {
                 && (attempt_count.is_multiple_of(2) || matches!(purpose, Purpose::Duplicate));
             Request { tag, id, sender, avoids_usual_server, operation }
         });
-        requests
-            .collect::<Vec<_>>()
-            .chunks(self.max_batch_size)
-            .for_each(|batch| self.link.submit_batch(batch));
-        let has_sent = !handles.is_empty();
-        handles.clear();
-        self.due_requests = handles;
-        has_sent
+        self.link.submit_batch(&Vec::from_iter(requests));
     }
 
     pub fn expire_attempts(&mut self, now_us: u64, observer: &mut impl Observer) {
@@ -300,8 +310,17 @@ impl Dispatcher {
         }
     }
 
-    /// Makes [`Self::handle_response`] faster for `response`.
-    pub fn prefetch_request(&self, response: &Response) {
+    /// Empties `responses`.
+    pub fn handle_responses(&mut self, responses: &mut TimedResponses, observer: &mut impl Observer) {
+        responses.iter().take(PREFETCH_DISTANCE).for_each(|(_, response)| self.prefetch_request(response));
+        let mut responses = responses.drain(..);
+        while let Some((received_at_us, response)) = responses.next() {
+            responses.as_slice().get(PREFETCH_DISTANCE - 1).inspect(|(_, next)| self.prefetch_request(next));
+            self.handle_response(response, received_at_us, observer);
+        }
+    }
+
+    fn prefetch_request(&self, response: &Response) {
         if let Some(Some(attempt)) = self.attempts.get(response.tag.wrapping_sub(self.first_tag) as usize) {
             self.requests.prefetch_request(attempt.handle);
         }
@@ -310,7 +329,7 @@ impl Dispatcher {
         }
     }
 
-    pub fn handle_response(&mut self, response: Response, now_us: u64, observer: &mut impl Observer) {
+    fn handle_response(&mut self, response: Response, now_us: u64, observer: &mut impl Observer) {
         let attempt = match response.tag.checked_sub(self.first_tag) {
             Some(index) => self.attempts.get_mut(index as usize).and_then(Option::take),
             None if is_final(&response) => self.timed_out_attempts.remove(&response.tag),

@@ -32,6 +32,7 @@ const MISSED_VERSION_RETENTION_US: u64 = 15_000_000;
 /// Candidates are counted this often, so that they share the cache misses of the tables.
 const COUNTING_INTERVAL_US: u64 = 10_000;
 const MAX_CANDIDATES_PER_STEP: usize = 256;
+const PREFETCHED_VERDICT_COUNT: usize = 64;
 
 /// The result of a valid proposal.
 #[derive(Serialize, Deserialize)]
@@ -99,11 +100,20 @@ impl EfficiencyTracker {
 
     /// Empties `verdicts`.
     pub fn add_verdicts(&mut self, verdicts: &mut Vec<Verdict>, replica: &Replica, progress: &Progress) {
-        let rejections = verdicts.iter().filter(|verdict| !verdict.is_cleared);
-        let named_legs =
-            rejections.filter_map(|verdict| verdict.offer_versions.get(usize::from(verdict.leg_index)));
-        named_legs.for_each(|&(offer_id, version)| replica.prefetch_supersession(offer_id, version));
-        verdicts.drain(..).for_each(|verdict| self.add_verdict(verdict, replica, progress));
+        let mut verdicts = verdicts.drain(..);
+        while verdicts.len() > 0 {
+            for verdict in verdicts
+                .as_slice()
+                .iter()
+                .take(PREFETCHED_VERDICT_COUNT)
+                .filter(|verdict| !verdict.is_cleared)
+            {
+                let named_leg = verdict.offer_versions.get(usize::from(verdict.leg_index));
+                named_leg.inspect(|&&(offer_id, version)| replica.prefetch_supersession(offer_id, version));
+            }
+            let group = verdicts.by_ref().take(PREFETCHED_VERDICT_COUNT);
+            group.for_each(|verdict| self.add_verdict(verdict, replica, progress));
+        }
     }
 
     fn add_verdict(&mut self, verdict: Verdict, replica: &Replica, progress: &Progress) {

@@ -1,15 +1,15 @@
 //! The requests of one worker, in slots that can be prefetched.
 //!
 //! A request occupies seven cache lines, which are evicted between the events of its life. So each pass over several
-//! requests first starts loading all of them.
+//! requests loads the following ones while it handles one.
 
 use folkring_book::store::prefetch_address;
 
 use super::request::{PendingRequest, RequestHandle};
 
 const CACHE_LINE_BYTES: usize = 64;
-/// An insertion prefetches the slot of the one that follows after this many.
-const PREFETCH_DISTANCE: usize = 4;
+/// A pass prefetches this many requests ahead.
+pub(crate) const PREFETCH_DISTANCE: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct RequestStore {

@@ -156,10 +156,7 @@ impl Worker {
         let started_at_us = context.clock.get_time_us();
         let mut recorder = Recorder { context, worker_index: self.index, schedule, replica, records };
         self.responses.take_responses(&mut self.response_buffer);
-        self.response_buffer.iter().for_each(|(_, response)| dispatcher.prefetch_request(response));
-        for (received_at_us, response) in self.response_buffer.drain(..) {
-            dispatcher.handle_response(response, received_at_us, &mut recorder);
-        }
+        dispatcher.handle_responses(&mut self.response_buffer, &mut recorder);
         dispatcher.release_duplicates(started_at_us).context("cannot read the waiting duplicates")?;
         dispatcher.expire_attempts(started_at_us, &mut recorder);
 
