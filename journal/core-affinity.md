@@ -80,3 +80,23 @@ A run is invalid if the generator's p99 send delay exceeds 2 ms. At the rates of
 
 The servers pay for that: in two alternating pairs of 6 s runs with a burst, cleared p99 was 52 and 86 ms against 30 and 36.
 A late worker now loses that priority; `scale-five.md` says why.
+
+## When the host withholds a tenth of the cores
+
+Such a host took scale 1 from a p99 of 5 ms to 62 or 95. A hypervisor's stalls cannot be ordered, so `experiments/stolen-cores/withhold.py` occupies
+each core for a tenth of the time, in stalls of 8 ms on average. The scheduler sees those and can move an unpinned thread away, which it often cannot under a hypervisor. So the
+differences below are upper bounds. The runs had 300,000 offers and lasted 7 s, on one host. With 31 cores no node is pinned, and without `CAP_SYS_NICE` the workers are neither real-time nor pinned.
+
+| Cleared p99 in ms | Quiet, one run | A tenth withheld | The same: send delay p99 | Scale 8, on another host: cleared p99; send delay p99 |
+|---|---|---|---|---|
+| Pinned nodes and real-time workers | 6.1 | 51 | 21 | 162; 14 |
+| Only real-time workers | 5.7 | 44, 42 | 21, 21 | 524; 1.4 |
+| Only pinned nodes | 4.9 | 46, 50 | 9, 6 | |
+| Neither | 4.8 | 34, 33 | 12, 8 | 78; 26 |
+
+**Together they cause at most a third of that tail.** The rest is the stalls themselves: a write passes about ten threads in turn, and the leader's `commit` stage leads the slowest loops in every row.
+
+- **The generator now takes real-time priority only from 6,000 requests/s per core.** At scale 1 it gained nothing, cost about 1 ms on the quiet host, and doubled the send delay during stalls, because a pinned worker cannot leave its core.
+  At high rates a run is invalid without it.
+- **The nodes stay pinned.** Unpinning them gains up to a quarter in the emulation, but next to real-time threads it tripled the tail at scale 8. We did not build a rule that unpins while time is stolen, because
+  we could not test it against a real hypervisor. A cluster on several hosts pins nothing.
