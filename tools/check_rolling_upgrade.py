@@ -26,6 +26,8 @@ from tools.local_cluster import ENVIRONMENT, TIMEOUT_S, LocalCluster, create_clu
 
 WORKLOAD = Path(__file__).parent.parent / "benchmarks/workloads/folkring.toml"
 MAX_GAP_MS = 100
+# The benchmark reports a gap only if this many loops would have cleared in it.
+MIN_GAP_LOOP_COUNT = 30
 PAUSE_BETWEEN_STEPS_S = 2
 
 Step = tuple[str, Callable[[], object]]
@@ -94,13 +96,15 @@ class Upgrade:
             print(
                 f"{title}: {step_end - step_start:.1f} s, "
                 f"longest gap {max(timeline['longest_gap_ms'][seconds])} ms, "
-                f"{sum(timeline['failed_attempts'][seconds])} failed attempts"
+                f"{sum(timeline['failed_attempts'][seconds])} failed attempts, "
+                f"of which {sum(timeline['refused_attempts'][seconds])} were refused"
             )
         check, failed_share = report["check"], report["measured"]["max_refused_share"]
         print(
             f"  {check['counts']['request_count']} requests, a share of {failed_share:.2g} failed, "
             f"{check['violation_count']} violations, {check['unverified_count']} unverified, "
-            f"longest gap {max(timeline['longest_gap_ms'])} ms",
+            f"longest gap {max(timeline['longest_gap_ms'])} ms "
+            f"(gaps below {1_000 * MIN_GAP_LOOP_COUNT / report['cleared_per_s']:.0f} ms are not detected)",
             flush=True,
         )
         is_correct = check["violation_count"] + check["unverified_count"] == 0
