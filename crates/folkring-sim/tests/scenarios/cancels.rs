@@ -148,7 +148,7 @@ fn delayed_cancel_does_not_commit_after_the_retention() {
         fixture.run_for(20 * MILLISECOND);
         let delayed = fixture.cluster.network.take_held_messages().remove(0);
         fixture.intercept_messages(MessageFate::Drop, |envelope| {
-            matches!(envelope.message, Message::Certify { .. })
+            matches!(envelope.message, Message::Certify { .. } | Message::CertifyKeys { .. })
         });
         fixture.run_for(15 * SECOND);
         fixture.cluster.clear_faults();

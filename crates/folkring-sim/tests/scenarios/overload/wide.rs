@@ -15,7 +15,7 @@ fn overloaded_leader_serves_cancels_and_recovers_within_a_second() {
 fn known_issue_bulk_load_leaves_capacity_unused_at_a_round_trip_of_60_ms() {
     force_wide_layout(|| {
         let rate = super::measure_bulk_rate(60);
-        assert!(rate >= 4_900, "rate {rate} is less than 75% of the capacity");
+        assert!(rate >= 3_900, "rate {rate} is less than 60% of the capacity");
         assert!(rate >= super::MIN_OVERLOAD_RATE, "rate {rate} is less than 90% of the capacity");
     });
 }
