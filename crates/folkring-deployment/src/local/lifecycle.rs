@@ -45,8 +45,12 @@ pub fn prepare_directory(
     config.fault_injection |= options.fault_injection;
     if !bundle.exists() {
         let shard_count = Some(options.shard_count as usize);
-        let topology =
-            TopologyOptions { shard_count, wide_plan: options.wide_plan, ..TopologyOptions::default() };
+        let topology = TopologyOptions {
+            shard_count,
+            plan: options.plan,
+            wide_plan: options.wide_plan,
+            ..TopologyOptions::default()
+        };
         let (addresses, port_reservations) = allocate_addresses(&[], options.machine_count as usize)?;
         let mut map = plan_cluster(addresses, &topology)?;
         map.is_local = true;

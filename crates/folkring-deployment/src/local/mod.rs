@@ -27,7 +27,7 @@ use folkring_host::fault::ActiveFaults;
 pub use folkring_host::fault::Fault;
 use folkring_host::status::ClusterStatus;
 use folkring_host::token::Role;
-use folkring_wire::map::WidePlan;
+use folkring_wire::map::{Plan, WidePlan};
 use tokio::net::TcpSocket;
 
 use self::guard::CleanupGuard;
@@ -50,6 +50,7 @@ pub struct LocalClusterOptions {
     pub executable: PathBuf,
     pub machine_count: u32,
     pub shard_count: u32,
+    pub plan: Plan,
     pub wide_plan: WidePlan,
     /// Overrides of the form `name=value`.
     pub settings: Vec<String>,
@@ -65,6 +66,7 @@ impl Default for LocalClusterOptions {
             executable: std::env::current_exe().unwrap_or_else(|_| "folkring".into()),
             machine_count: DEFAULT_MACHINE_COUNT,
             shard_count: DEFAULT_SHARD_COUNT,
+            plan: Plan::default(),
             wide_plan: WidePlan::default(),
             settings: Vec::new(),
             archive: None,

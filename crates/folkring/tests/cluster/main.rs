@@ -14,6 +14,7 @@ mod disks;
 mod elasticity;
 mod faults;
 mod fill_retention;
+mod frame_relays;
 mod health;
 mod history_upgrade;
 mod hosts;
