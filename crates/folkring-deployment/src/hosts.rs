@@ -14,7 +14,7 @@ use rustls::pki_types::ServerName;
 
 pub const DEFAULT_BASE_PORT: u16 = 7400;
 /// The ports reserved for each machine at least, because the controller adds nodes later.
-const MIN_PORT_COUNT: u32 = 100;
+pub(crate) const MIN_PORT_COUNT: u32 = 100;
 const SEPARATORS: [char; 3] = [' ', '\t', '/'];
 
 #[derive(Debug)]

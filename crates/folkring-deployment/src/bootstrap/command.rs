@@ -13,7 +13,9 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{EXCHANGE_TIMEOUT, POLL_INTERVAL, Request, list_founders, read_message, write_message};
+use super::{
+    EXCHANGE_TIMEOUT, POLL_INTERVAL, Request, get_bootstrap_port, list_founders, read_message, write_message,
+};
 use crate::directory::ClusterDirectory;
 use crate::first_start::has_cluster_started;
 
@@ -113,7 +115,7 @@ async fn send_request(
 ) -> Result<Uuid> {
     let ip_addresses = resolve_host(&address.host).await?;
     let exchange = async {
-        let socket = connect_to_any(&ip_addresses, address.base_port).await?;
+        let socket = connect_to_any(&ip_addresses, get_bootstrap_port(address)).await?;
         let mut stream = credentials.connect_link(machine_id.0, socket).await?;
         write_message(&mut stream, request).await?;
         read_message(&mut stream).await

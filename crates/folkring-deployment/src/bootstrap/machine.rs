@@ -12,7 +12,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
-use super::{EXCHANGE_TIMEOUT, POLL_INTERVAL, Request, list_founders, read_message, write_message};
+use super::{
+    EXCHANGE_TIMEOUT, POLL_INTERVAL, Request, get_bootstrap_port, list_founders, read_message, write_message,
+};
 use crate::first_start::{has_cluster_started, has_machine_started};
 
 const MAX_CONNECTION_COUNT: usize = 256;
@@ -34,7 +36,7 @@ pub async fn wait_for_bootstrap(machine: &Machine) -> Result<()> {
     let volume_id = read_json(&volume_file).unwrap_or_else(|_| Uuid::from_u128(rand::random()));
     write_json(&volume_file, &volume_id)?;
     let address = &saved.map.machines[&machine.machine_id].address;
-    let listener = bind_host_port(&address.host, address.base_port)?;
+    let listener = bind_host_port(&address.host, get_bootstrap_port(address))?;
     let credentials = machine.bundle.read_credentials(machine.machine_id)?;
     let responder = Responder { credentials, cluster_id: saved.cluster_id, volume_id };
     tokio::select! {
@@ -71,7 +73,6 @@ impl Responder {
                     Ok((socket, _)) => exchanges.push(timeout(EXCHANGE_TIMEOUT, self.answer_request(socket))),
                     Err(_) => sleep(POLL_INTERVAL).await,
                 },
-                // The nodes of other machines connect too.
                 Some(result) = exchanges.next() => if matches!(result, Ok(Ok(true))) {
                     return;
                 },

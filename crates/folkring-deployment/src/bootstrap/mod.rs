@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
+use folkring_wire::map::MachineAddress;
 use folkring_wire::{ClusterMap, MachineId, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,17 +21,22 @@ use uuid::Uuid;
 
 pub use self::command::bootstrap_cluster;
 pub use self::machine::{is_empty_founder, wait_for_bootstrap};
+use crate::hosts::MIN_PORT_COUNT;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_MESSAGE_BYTES: u64 = 1 << 10;
 
-/// A line of JSON, sent with mutual TLS to the port of the machine's first node. The reply is the id of its volume. A node
-/// that listens there instead takes it for an invalid handshake, and closes the connection.
+/// A line of JSON, sent with mutual TLS to the port of [`get_bootstrap_port`]. The reply is the id of the machine's volume.
 #[derive(Deserialize, Serialize)]
 struct Request {
     cluster_id: Uuid,
     permitted_volume_id: Option<Uuid>,
+}
+
+/// The last port that the machine reserves. On a node's port, commands would take the listener for a node of another release.
+fn get_bootstrap_port(address: &MachineAddress) -> u16 {
+    address.client_port.saturating_add(MIN_PORT_COUNT as u16 - 1)
 }
 
 fn list_founders(map: &ClusterMap) -> BTreeSet<MachineId> {

@@ -47,7 +47,7 @@ fn starts_a_cluster_once_and_never_again_from_emptied_machines() {
     (0..3).for_each(|index| start_waiting_machine(&mut hosts, index));
     wait_until(|| {
         (0..3).all(|index| {
-            std::net::TcpStream::connect((hosts.address, hosts.base_port + index * PORTS_PER_MACHINE + 1))
+            std::net::TcpStream::connect((hosts.address, hosts.base_port + index * PORTS_PER_MACHINE + 99))
                 .is_ok()
         })
     });
