@@ -27,6 +27,8 @@ pub(super) struct Stripes {
     heard_at: Instant,
     /// Since when a committed entry has lacked a part.
     blocked_since: Option<Instant>,
+    /// The newest generation that a stripe has shown at a gap.
+    generation: LogGeneration,
 }
 
 impl Stripes {
@@ -271,6 +273,13 @@ impl Subscriber {
 
     fn bridge_gap(&mut self, context: &mut Context) {
         self.current_at = None;
+        let newest_index = self.stripes.subscribers.values().map(Self::get_index).max().unwrap_or(0);
+        let generation = LogGeneration::from_index(newest_index);
+        if generation > self.stripes.generation {
+            // The fetches of a lost body have gone unanswered, and their timeout has grown to many seconds.
+            (self.stripes.generation, self.fetch, self.fetch_attempts) =
+                (generation, None, Default::default());
+        }
         match self.gap_policy {
             GapPolicy::Fetch => self.fetch_next_entries(context),
             GapPolicy::Skip => {
