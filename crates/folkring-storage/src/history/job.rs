@@ -69,6 +69,11 @@ impl HistoryJob {
         }
     }
 
+    /// Releases the input.
+    pub(super) fn into_outputs(self) -> Vec<Output> {
+        self.outputs
+    }
+
     pub fn is_flush(&self) -> bool {
         self.input.runs.is_empty()
     }

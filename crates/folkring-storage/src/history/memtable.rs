@@ -125,6 +125,8 @@ pub(super) fn sort_entries(chunks: &[Arc<Chunk>], ranges: &[RangeInclusive<Histo
 struct ChunkList {
     full: Vec<Arc<Chunk>>,
     last: Chunk,
+    /// Empty chunks of a flushed memtable. The allocator would return their pages, and each new one is a page fault.
+    spare: Vec<Chunk>,
 }
 
 impl ChunkList {
@@ -157,11 +159,11 @@ impl ChunkList {
     fn begin_chunk(&mut self) {
         assert!((self.full.len() + 2) * CHUNK_WORD_COUNT <= u32::MAX as usize, "a memtable is below 32 GiB");
         let entry_count = self.last.prefixes.len() * 9 / 8;
-        let next = Chunk {
+        let next = self.spare.pop().unwrap_or_else(|| Chunk {
             words: Vec::with_capacity(CHUNK_WORD_COUNT),
             prefixes: Vec::with_capacity(entry_count),
             locations: Vec::with_capacity(entry_count),
-        };
+        });
         self.full.push(Arc::new(std::mem::replace(&mut self.last, next)));
     }
 
@@ -186,8 +188,22 @@ pub(super) struct Memtable {
 
 impl Memtable {
     /// Returns an empty memtable whose index can hold as many entries as this one without growing.
-    pub fn create_successor(&self) -> Self {
-        Self { index: self.index.create_successor(), ..Self::default() }
+    pub fn create_successor(&mut self) -> Self {
+        let chunks = ChunkList { spare: std::mem::take(&mut self.chunks.spare), ..ChunkList::default() };
+        Self { chunks, index: self.index.create_successor(), ..Self::default() }
+    }
+
+    /// Takes the chunks of `flushed` that no view shares, until it has `max_bytes` of spare ones.
+    pub fn reuse_chunks(&mut self, flushed: Self, max_bytes: usize) {
+        let max_count = max_bytes / size_of::<u64>() / CHUNK_WORD_COUNT;
+        let chunks = flushed.chunks.full.into_iter().filter_map(Arc::into_inner);
+        let chunks = chunks.filter(|chunk| chunk.words.capacity() == CHUNK_WORD_COUNT);
+        for mut chunk in chunks.take(max_count.saturating_sub(self.chunks.spare.len())) {
+            chunk.words.clear();
+            chunk.prefixes.clear();
+            chunk.locations.clear();
+            self.chunks.spare.push(chunk);
+        }
     }
 
     pub fn share_chunks(&self) -> impl Iterator<Item = Arc<Chunk>> {

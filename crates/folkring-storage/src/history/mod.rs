@@ -394,10 +394,13 @@ impl HistoryStore {
     pub fn finish_job(&mut self, job: HistoryJob) {
         let (is_flush, has_succeeded) = (job.is_flush(), job.has_succeeded());
         self.is_flushing &= !is_flush;
+        let outputs = job.into_outputs();
         if is_flush && has_succeeded {
-            self.frozen.clear();
+            self.frozen
+                .drain(..)
+                .for_each(|flushed| self.active.reuse_chunks(flushed, self.options.memtable_bytes));
         }
-        for Output { family, descriptor, mut run, .. } in job.outputs {
+        for Output { family, descriptor, mut run, .. } in outputs {
             let runs = &mut self.families[family as usize].runs;
             let is_input = |run: &Run| run.successor_number == Some(descriptor.number);
             let start = runs.iter().position(is_input).unwrap_or(runs.len());
