@@ -42,6 +42,10 @@ impl Source {
     pub async fn new(client: Client) -> Result<Self> {
         let v1::BackupData { cluster_id, cluster_version, .. } =
             call_gateway(&client, BackupRequest::Start).await?;
+        ensure!(
+            cluster_version > 0,
+            "the cluster runs folkring 0.2.0 or earlier; run `folkring backup` of that release"
+        );
         let cluster_version = ClusterVersion(cluster_version.try_into()?);
         get_supported_versions().check_version(cluster_version)?;
         Ok(Self { client, cluster_id, cluster_version })

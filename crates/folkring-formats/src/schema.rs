@@ -1,7 +1,7 @@
 //! The layout of every type that a server encodes with serde.
 //!
 //! It is parsed from the sources, so that no private type and no new crate can be missing from it. A frozen version keeps each
-//! of its types. An enum may gain variants at its end if each has a `Since` of a later version.
+//! of its types. An enum may gain variants at its end if each has a `Since` of a later version. A new tuple must begin with `since`.
 
 mod parsing;
 
@@ -74,7 +74,7 @@ fn list_ungated_changes(
     for old in frozen {
         let Some(index) = new_types.iter().position(|new| new.find_appended_variants(old).is_some()) else {
             problems.push(format!("`{}` was changed, renamed or removed", old.header));
-            new_types.retain(|new| new.name() != old.name() || frozen.contains(new));
+            new_types.retain(|new| new.header != old.header || frozen.contains(new));
             continue;
         };
         for variant in new_types.remove(index).find_appended_variants(old).unwrap_or_default() {
@@ -94,6 +94,7 @@ fn list_ungated_changes(
         let is_new_type_gated = |new: &&Definition| {
             let is_member_gated = |member: &String| is_gated(member, version);
             gated_names.contains(new.name())
+                || new.header.starts_with("tuple of since,")
                 || match new.header.starts_with("enum ") {
                     true => new.members.iter().all(is_member_gated),
                     false => new.members.iter().any(is_member_gated),
@@ -142,6 +143,8 @@ fn only_gated_additions_are_accepted_for_a_frozen_version() {
         ("pub a: Box<u8>, #[serde(skip)] c: u8, b: super::Alias", "A, B(Arc<S>)", "", true),
         ("a: u8, b: Alias", "A, B(S), C(Since<2>, N)", "struct N(M); struct M(u8);", true),
         ("a: u8, b: Alias", "A, B(S)", "struct N(Since<2>);", true),
+        ("a: u8, b: Alias", "A, B(S)", "fn f() { encode_value(&(since, a)); }", true),
+        ("a: u8, b: Alias", "A, B(S)", "fn f() { encode_value(&(a, b)); }", false),
         ("b: Alias, a: u8", "A, B(S)", "", false),
         ("a: u16, b: Alias", "A, B(S)", "", false),
         ("#[serde(with = \"fixed\")] a: u8, b: Alias", "A, B(S)", "", false),

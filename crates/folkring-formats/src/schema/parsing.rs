@@ -5,7 +5,7 @@ use std::path::Path;
 
 use quote::ToTokens;
 use syn::visit::Visit;
-use syn::{Attribute, Fields, GenericArgument, Item, PathArguments, Type};
+use syn::{Attribute, Expr, ExprCall, Fields, GenericArgument, Item, PathArguments, Type};
 
 use super::{Definition, list_words};
 
@@ -33,6 +33,7 @@ const EXEMPT_PATHS: &[&str] = &[
 ];
 /// They encode as the type that they hold.
 const TRANSPARENT_TYPES: [&str; 3] = ["Arc", "Box", "Cow"];
+const ENCODING_FUNCTIONS: [&str; 2] = ["append_value", "encode_value"];
 /// Their arguments define serde types.
 const DEFINING_MACROS: [&str; 2] = ["define_id", "define_stored_fields"];
 
@@ -122,6 +123,24 @@ impl<'ast> Visit<'ast> for Collector {
             _ => {}
         }
         syn::visit::visit_item(self, item);
+    }
+
+    /// A tuple that is encoded directly has no definition, so its expression stands for one.
+    fn visit_expr_call(&mut self, call: &'ast ExprCall) {
+        if let Expr::Path(function) = &*call.func
+            && ENCODING_FUNCTIONS
+                .iter()
+                .any(|name| function.path.segments.last().is_some_and(|last| last.ident == name))
+            && let Some(Expr::Reference(reference)) = call.args.last()
+            && let Expr::Tuple(tuple) = &*reference.expr
+        {
+            let members = Vec::from_iter(
+                tuple.elems.iter().map(|element| element.to_token_stream().to_string().replace(' ', "")),
+            );
+            self.definitions
+                .push(Definition { header: format!("tuple of {}", members.join(", ")), members: Vec::new() });
+        }
+        syn::visit::visit_expr_call(self, call);
     }
 }
 

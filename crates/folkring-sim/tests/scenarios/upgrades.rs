@@ -1,10 +1,12 @@
 //! Clusters whose machines run two builds: rolling forward and back, and `finalize-upgrade` with its races.
 
 use folkring_gateway::{ReadError, ReadRequest};
-use folkring_sim::{CrashKind, MILLISECOND, SECOND, SimulationConfig, create_machine_address};
+use folkring_sim::{CrashKind, Envelope, MILLISECOND, SECOND, SimulationConfig, create_machine_address};
 use folkring_wire::admin::AdminCommand;
+use folkring_wire::codec::{decode_value, encode_value};
+use folkring_wire::status::{NodeHealth, NodeStatus};
 use folkring_wire::version::{ClusterVersion, SUPPORTED_VERSIONS, VersionRange};
-use folkring_wire::{MachineId, Role};
+use folkring_wire::{MachineId, Message, Role};
 
 use crate::fixture::{Fixture, force_wide_layout, run_configured_scenario};
 
@@ -221,5 +223,34 @@ fn replica_keeps_the_cluster_version_in_its_checkpoint_and_passes_it_to_a_copy()
         fixture.cycle_power(replicas);
         assert_eq!(list_versions(fixture), [NEW_VERSION.0; 3]);
         fixture.assert_branch_reached("shard_rebuilds_started");
+    });
+}
+
+#[test]
+fn reports_and_messages_between_replicas_that_do_not_decode_stop_no_node() {
+    run_on_old_build(|fixture| {
+        let (garbage, [from, to, _]) = (vec![0xff_u8; 20], fixture.get_replicas());
+        fixture.cluster.deliver_message(Envelope {
+            from,
+            to,
+            message: Message::Shard(garbage.clone().into()),
+        });
+        // A report ends with its status.
+        let status = NodeStatus { node_id: from, ..NodeStatus::default() };
+        let mut bytes = encode_value(&NodeHealth::new(&status));
+        let status_offset = bytes.len() - encode_value(&status).len();
+        bytes[status_offset..].fill(0xff);
+        let report: NodeHealth = decode_value(&bytes);
+        assert!(report.decode_status().role.detail.contains("does not decode"));
+        fixture.run_for(MILLISECOND);
+        fixture.assert_branch_reached("undecodable_messages");
+
+        let leader = fixture.change_leader();
+        for term in 0..10 {
+            let message = Message::LeaderState { term, state: garbage.clone().into() };
+            fixture.cluster.deliver_message(Envelope { from, to: leader, message });
+            fixture.run_for(MILLISECOND);
+        }
+        fixture.assert_loop_cleared_once();
     });
 }

@@ -76,7 +76,7 @@ fn format_cluster_version(status: &ClusterStatus) -> String {
         (Some(next_version), _) => format!("cluster version {version}, finalizing version {next_version}"),
         (None, 0) => format!("cluster version {version}"),
         (None, _) => format!(
-            "cluster version {version}; {upgraded_count} of {machine_count} machines are upgraded, and can be rolled back until \
+            "cluster version {version}; {upgraded_count} of {machine_count} machines are upgraded, and can return to a release of that version until \
              `folkring cluster finalize-upgrade`"
         ),
     }
