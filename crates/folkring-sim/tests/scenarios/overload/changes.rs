@@ -29,22 +29,22 @@ fn verify_second_slow_leader_is_replaced(delay_ms: u64) {
 }
 
 #[test]
-fn second_slow_leader_is_replaced_although_it_is_busy() {
+pub fn second_slow_leader_is_replaced_although_it_is_busy() {
     verify_second_slow_leader_is_replaced(60);
 }
 
 #[test]
-fn second_leader_with_20_ms_of_extra_delay_is_replaced_although_it_is_busy() {
+pub fn second_leader_with_20_ms_of_extra_delay_is_replaced_although_it_is_busy() {
     verify_second_slow_leader_is_replaced(20);
 }
 
 #[test]
-fn no_write_needs_a_retry_while_half_of_the_slots_move() {
+pub fn no_write_needs_a_retry_while_half_of_the_slots_move() {
     verify_slot_move(None);
 }
 
 #[test]
-fn no_write_needs_a_retry_while_a_slot_move_saturates_the_replicas() {
+pub fn no_write_needs_a_retry_while_a_slot_move_saturates_the_replicas() {
     let run = verify_slot_move(Some(CpuCost { per_message: 800, per_request: 0 }));
     assert!(run.get_p99_ms(2_000..run.now_ms, false) > 30, "no replica was saturated");
 }

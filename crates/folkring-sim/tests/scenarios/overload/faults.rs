@@ -58,7 +58,7 @@ fn list_cases() -> impl Iterator<Item = (u64, (f64, RetryPolicy))> {
 }
 
 #[test]
-fn leader_with_a_saturated_link_is_replaced_before_any_write_fails() {
+pub fn leader_with_a_saturated_link_is_replaced_before_any_write_fails() {
     for (seed, (share, policy)) in list_cases().chain([(4, (0.1, WORKLOAD_POLICY))]) {
         let run = LoadRun::start_large_cluster(seed, 1);
         let (run, recovery_ms) = limit_bandwidth(run, find_leader, share, policy);
@@ -122,7 +122,7 @@ fn fail_leader_during_burst(
 }
 
 #[test]
-fn leader_that_fails_during_a_burst_costs_at_most_100_ms() {
+pub fn leader_that_fails_during_a_burst_costs_at_most_100_ms() {
     for (seed, fail_machine) in (0..).zip([cut_power, cut_off_machine]) {
         let mut run = LoadRun::start_large_cluster(seed, 1);
         // A real leader carries about four times scale 1.
@@ -154,7 +154,7 @@ fn backlog_of_a_burst_beyond_the_leaders_capacity_is_gone_within_a_second() {
 }
 
 #[test]
-fn load_that_saturates_any_leader_causes_at_most_one_handover() {
+pub fn load_that_saturates_any_leader_causes_at_most_one_handover() {
     let mut run = LoadRun::start_large_cluster(0, 1);
     run.set_cost(Role::Sequencer, 220);
     run.offer_load(ORDINARY_RATE, 10_000);
@@ -163,7 +163,7 @@ fn load_that_saturates_any_leader_causes_at_most_one_handover() {
 }
 
 #[test]
-fn leader_with_a_growing_delay_is_replaced_once_whatever_its_cpu_load() {
+pub fn leader_with_a_growing_delay_is_replaced_once_whatever_its_cpu_load() {
     for cost_us in [20, 190] {
         let mut run = LoadRun::start_large_cluster(0, 1);
         run.set_cost(Role::Sequencer, cost_us);
@@ -199,7 +199,7 @@ fn replaced_follower_supplies_its_subscribers_until_it_leaves_the_map() {
 }
 
 #[test]
-fn gateways_resend_nothing_while_the_shards_do_not_sync() {
+pub fn gateways_resend_nothing_while_the_shards_do_not_sync() {
     let mut run = LoadRun::start_large_cluster(0, 1);
     run.offer_load(ORDINARY_RATE, FAULT_START_MS);
     run.fixture.cluster.network.intercept_messages(MessageFate::Hold, |envelope| {
@@ -237,7 +237,7 @@ fn large_cluster_recovers_from_the_loss_of_its_leader_and_every_twentieth_machin
 }
 
 #[test]
-fn credits_delay_few_writes_when_the_planned_load_starts_on_machines_that_stall() {
+pub fn credits_delay_few_writes_when_the_planned_load_starts_on_machines_that_stall() {
     let mut run = LoadRun::start_large_cluster(0, 1);
     run.add_round_trip(6);
     let Cluster { map, network, now, .. } = &mut run.fixture.cluster;

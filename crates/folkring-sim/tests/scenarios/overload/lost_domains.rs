@@ -11,7 +11,7 @@ use crate::fixture::Fixture;
 
 /// The failure of two voters of five makes the successor of a replaced one necessary for a quorum.
 #[test]
-fn learner_replaces_a_live_voter_only_when_it_no_longer_lags() {
+pub fn learner_replaces_a_live_voter_only_when_it_no_longer_lags() {
     let mut config = BudgetRun::build_config(40);
     (config.settings.catch_up_bytes_per_s, config.settings.batch_interval_us) = (100_000, 5_000);
     let mut run = LoadRun::from_fixture(Fixture::new(config));
@@ -99,7 +99,7 @@ fn new_leader_activates_no_proxy_that_its_predecessor_found_slow() {
 }
 
 #[test]
-fn new_leader_selects_no_write_gateway_in_a_lost_zone() {
+pub fn new_leader_selects_no_write_gateway_in_a_lost_zone() {
     let mut run = start_run(0);
     let lost_zone = (get_leader_zone(&run) + 1) % 3;
     pause_zone(&mut run, lost_zone);

@@ -22,12 +22,12 @@ fn verify_throughput_after_a_burst(min_in_flight_requests: usize) {
 }
 
 #[test]
-fn saturated_gateways_reduce_the_backlog_of_a_burst() {
+pub fn saturated_gateways_reduce_the_backlog_of_a_burst() {
     verify_throughput_after_a_burst(1_024);
 }
 
 #[test]
-fn slow_saturated_gateways_keep_their_credits() {
+pub fn slow_saturated_gateways_keep_their_credits() {
     verify_throughput_after_a_burst(256);
     verify_throughput_after_a_burst(32);
 }

@@ -43,7 +43,7 @@ fn measure_impact(run: &mut LoadRun, title: &str) -> (u64, u64) {
 }
 
 #[test]
-fn leader_that_dies_pauses_or_is_cut_off_costs_at_most_100_ms() {
+pub fn leader_that_dies_pauses_or_is_cut_off_costs_at_most_100_ms() {
     // No takeover is needless, so none lengthens the timeout of the next.
     let mut run = start_run(0);
     for fail_machine in [pause_machine, cut_off_machine, cut_power] {
@@ -57,7 +57,7 @@ fn leader_that_dies_pauses_or_is_cut_off_costs_at_most_100_ms() {
 }
 
 #[test]
-fn leader_whose_packets_become_60_ms_late_is_replaced_without_a_refusal() {
+pub fn leader_whose_packets_become_60_ms_late_is_replaced_without_a_refusal() {
     let mut run = start_run(0);
     let machine_id = get_leader_machine(&run);
     run.fixture.cluster.network.machine_delays.insert(machine_id, 60 * MILLISECOND);
@@ -66,7 +66,7 @@ fn leader_whose_packets_become_60_ms_late_is_replaced_without_a_refusal() {
 }
 
 #[test]
-fn leader_that_stalls_for_250_ms_in_every_second_is_replaced_once() {
+pub fn leader_that_stalls_for_250_ms_in_every_second_is_replaced_once() {
     let mut run = start_run(0);
     let (leader, start_ms) = (run.fixture.cluster.find_leader().unwrap(), run.now_ms);
     for (is_paused, duration_ms) in [(true, 250), (false, 750)].repeat(3) {
@@ -79,7 +79,7 @@ fn leader_that_stalls_for_250_ms_in_every_second_is_replaced_once() {
 
 /// Some voters have ended their suspicion while others are about to vote.
 #[test]
-fn stall_of_about_one_timeout_costs_at_most_100_ms() {
+pub fn stall_of_about_one_timeout_costs_at_most_100_ms() {
     let mut election_counts = Vec::new();
     for stall_ms in (38..54).step_by(2) {
         let mut run = start_run(stall_ms);
@@ -98,7 +98,7 @@ fn stall_of_about_one_timeout_costs_at_most_100_ms() {
 }
 
 #[test]
-fn stalls_that_recur_under_every_leader_cause_few_takeovers() {
+pub fn stalls_that_recur_under_every_leader_cause_few_takeovers() {
     let mut run = LoadRun::start_large_cluster(0, 1);
     for _ in 0..20 {
         run.offer_load(1, 400);
@@ -111,7 +111,7 @@ fn stalls_that_recur_under_every_leader_cause_few_takeovers() {
 }
 
 #[test]
-fn dead_node_is_replaced_although_stalls_end_each_term_before_the_replacement_delay() {
+pub fn dead_node_is_replaced_although_stalls_end_each_term_before_the_replacement_delay() {
     let mut run = BudgetRun::new(40, 0.01);
     let proxy = run.simulation.cluster.list_nodes(Role::Proxy)[0];
     run.simulation.cluster.crash_node(proxy, CrashKind::PowerLoss);
@@ -128,7 +128,7 @@ fn dead_node_is_replaced_although_stalls_end_each_term_before_the_replacement_de
 }
 
 #[test]
-fn pauses_between_writes_cause_no_suspicion() {
+pub fn pauses_between_writes_cause_no_suspicion() {
     let mut run = LoadRun::start_large_cluster(0, 1);
     for pause_ms in [30, 100, 450, 550, 950, 1_500] {
         run.offer_load(1, 1);
@@ -138,7 +138,7 @@ fn pauses_between_writes_cause_no_suspicion() {
 }
 
 #[test]
-fn follower_that_catches_up_does_not_suspect_the_leader() {
+pub fn follower_that_catches_up_does_not_suspect_the_leader() {
     let mut config = SimulationConfig::new(0, 9, 1);
     (config.settings.catch_up_bytes_per_s, config.settings.window_entries) = (50_000, 1 << 16);
     let mut run = LoadRun::from_fixture(Fixture::new(config));
@@ -162,7 +162,7 @@ fn follower_that_catches_up_does_not_suspect_the_leader() {
 }
 
 #[test]
-fn noisy_machines_and_distant_zones_cause_no_storm_of_takeovers() {
+pub fn noisy_machines_and_distant_zones_cause_no_storm_of_takeovers() {
     for (stolen_share, round_trip_ms) in [(0.3, 0), (0.0, 22), (0.15, 22)] {
         let mut run = LoadRun::start_large_cluster(0, 1);
         let Cluster { map, network, now, .. } = &mut run.fixture.cluster;
@@ -190,7 +190,7 @@ fn noisy_machines_and_distant_zones_cause_no_storm_of_takeovers() {
 
 /// No other sequencer is faster, so a change of leader does not help.
 #[test]
-fn busy_leader_whose_commits_become_slow_causes_no_refusal() {
+pub fn busy_leader_whose_commits_become_slow_causes_no_refusal() {
     for delay_ms in [15, 30] {
         let mut run = LoadRun::start_large_cluster(0, 1);
         run.set_cost(Role::Sequencer, 180);
@@ -209,7 +209,7 @@ fn busy_leader_whose_commits_become_slow_causes_no_refusal() {
 }
 
 #[test]
-fn proxy_that_dies_or_pauses_keeps_the_p99_within_150_ms() {
+pub fn proxy_that_dies_or_pauses_keeps_the_p99_within_150_ms() {
     for (seed, fail_machine) in (0..).zip([cut_power, pause_machine, cut_off_machine]) {
         let mut run = start_run(seed);
         let cluster = &mut run.fixture.cluster;
@@ -220,7 +220,7 @@ fn proxy_that_dies_or_pauses_keeps_the_p99_within_150_ms() {
 
 /// The followers of one failure domain can supply the storage of two zones, and one can be the other's alternate.
 #[test]
-fn two_followers_that_fail_together_cost_at_most_200_ms() {
+pub fn two_followers_that_fail_together_cost_at_most_200_ms() {
     for ranks in [[0, 1], [0, 3]] {
         let mut run = start_run(0);
         let cluster = &mut run.fixture.cluster;
@@ -244,7 +244,7 @@ fn two_followers_that_fail_together_cost_at_most_200_ms() {
 }
 
 #[test]
-fn zone_that_fails_costs_at_most_200_ms_and_its_return_no_refusal() {
+pub fn zone_that_fails_costs_at_most_200_ms_and_its_return_no_refusal() {
     for zone in 0..3 {
         let mut run = start_run(zone.into());
         let cluster = &mut run.fixture.cluster;
