@@ -124,7 +124,7 @@ We removed 37 conditions in turn: the guards of section 4 of the design, those o
 - The test of a stripe that is not open passed without the check. It began with a draining stripe, which the controller can remove before the body arrives. It now uses a joining one, and asserts that the stripe exists.
 - The test that an order has no control never had a body waiting when the control was proposed.
 
-Adoptions have only unit tests, and the guard against a sequence number that has wrapped has none.
+Adoptions have only unit tests, and so has the guard against a sequence number that has wrapped.
 
 ## Wrong guesses
 

@@ -285,4 +285,17 @@ mod tests {
     fn short_leg_does_not_hide_an_edit_that_has_left_the_ring() {
         assert!(find_update_after_legs(8, 10..13).is_err());
     }
+
+    /// The first leg has replaced a way that was unused for 2^32 writes, so its predecessor looks like the second leg.
+    /// A search that followed it would never end.
+    #[test]
+    fn wrapped_sequence_number_causes_another_validation() {
+        let mut window = Window::new(64, None);
+        window.start_batch(Revision(1));
+        (2..4).for_each(|revision| window.record_leg(OFFER_ID, Revision(revision), revision));
+        let mark = window.find_mark(Revision(1)).ok().unwrap();
+        assert!(window.find_update(OFFER_ID, mark, Revision(1)).is_ok());
+        window.writes[1].replaced_sequence = 2;
+        assert!(window.find_update(OFFER_ID, mark, Revision(1)).is_err());
+    }
 }
