@@ -132,7 +132,9 @@ impl TickController {
         let is_urgent = load_percent >= SATURATED_LOAD_PERCENT && target_us > *length_us;
         *length_us += (target_us - *length_us) * if is_urgent { SATURATED_GAIN } else { ADJUSTMENT_GAIN };
         if self.exceeds_plan {
-            let limit_us = MAX_OVERLOAD_TICK_US * u64::from(pipeline_depth);
+            // The depth of stripes adds ticks to a cancel, whereas that of storage relays means a leader that needs longer ones.
+            let depth = if context.map().wide().stripes.is_empty() { pipeline_depth } else { 1 };
+            let limit_us = MAX_OVERLOAD_TICK_US * u64::from(depth);
             *length_us = length_us.min(announced_us.max(limit_us) as f64);
         }
         let is_significant = (*length_us / announced_us as f64).ln().abs() >= MIN_CHANGE_FACTOR.ln();
