@@ -104,5 +104,5 @@ We found the first three by running the inline scenarios with `FOLKRING_WIDTH=2,
 - With stripes forced, two overload scenarios of the inline path still refuse writes while the credits adapt to a path of 150 to 350 ms: a lost zone among machines that all stall, and aggressive
   retries after a step to a round trip of 100 ms.
 - A log server builds whole entries for a catch-up read, although a replica needs one slice, and that work is not paced as background work. We have not measured a catch-up above scale 1.
-- Each stripe's servers merge the reports of some machine logs, so the leader hears up to three collectors per stripe.
-- A proxy's stripe follows from its rank, not from its load. Three proxies on two stripes load one of them twice as much.
+
+The number of collectors and the choice of a proxy's stripe [have since changed](scale-twenty.md).

@@ -72,6 +72,8 @@ have no network delay. Half of these bodies are the driver's second ones. We did
 The p99 of the timed requests was 1.5 to 2.3 s in all six runs, and we have not found the cause, nor that of the repeated validations. One suspect is the driver: its shards do not wait for a `min_revision`,
 and that is now the last revision before the candidate rather than that of the conflicting write.
 
+[Later runs](scale-twenty.md#the-leader-is-the-limit) confirmed that suspect, and fixed the tick.
+
 In a profile at scale 15, the certifier had 35% of the samples, which is about 180 ns per candidate, and the kernel 26%. **The aim of 100 ns is missed:** keys take 120 ns with a small window and no
 conflicts, and 170 at scale 20 with 24% losers. A candidate reads about 4 random cache lines on average, and loading them is about half of that time. `SAME_TERMS` took 409 ns before huge pages, against 619 for the previous
 inline certifier and 692 for the new one, in single runs on the busy machine.

@@ -81,6 +81,8 @@ The least occupied machine is often one that has only a sequencer, so a rebuild 
 
 ## What is open
 
+The constants [have since been measured](scale-twenty.md) at scale 10.
+
 - **No count has been measured with the new constants,** and those above scale 10 are extrapolated. Without the filter, proxies and partitions multiply each other's packets: the model asks for 57 proxies and 18 partitions at scale 20.
   With it, following the log takes five sixths of a write gateway's budget. A filter that needs only a part of the log would avoid both.
 - The feed tree has a fan-out of two from scale 10 on, so relays take a fifth of the machines.
