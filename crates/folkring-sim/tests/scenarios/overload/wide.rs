@@ -68,7 +68,8 @@ repeat_scenarios! {
 #[should_panic(expected = "less than 90% of the capacity")]
 fn known_issue_bulk_load_leaves_capacity_unused_at_a_round_trip_of_60_ms() {
     force_wide_layout(|| {
-        let rate = super::measure_bulk_rate(60);
+        // One run can be lucky.
+        let rate = [56, 60, 64].map(super::measure_bulk_rate).into_iter().min().unwrap();
         assert!(rate >= 3_900, "rate {rate} is less than 60% of the capacity");
         assert!(rate >= super::MIN_OVERLOAD_RATE, "rate {rate} is less than 90% of the capacity");
     });
