@@ -95,7 +95,7 @@ Each of these was removed once, and a test failed.
 | The slots of hints | `hints_include_the_slots_that_move_to_the_lagging_shard` |
 | The seal | `sealed_log_acknowledges_nothing_and_is_recovered_by_the_next_leader` |
 
-No test covers these: a checkpoint's replay position before the unapplied slices, ignoring the stable revision while slices are repeated, and ignoring `AcceptDisk` under another leader. The start of a new
+No test covers a checkpoint's replay position before the unapplied slices, or ignoring the stable revision while slices are repeated. A scenario that acknowledged unstable posts, took a checkpoint and lost all logs passed without the first guard too. The start of a new
 shard's fence timer and the replicas' lag from the stable revision were not tried.
 
 **The seal rests on one timing assumption.** A deposed leader that has not noticed its successor for the whole stall, and to which machine logs still report, could count a returning body as stable. Raft's check of the

@@ -209,26 +209,6 @@ fn put_that_creates_an_offer_waits_for_all_earlier_writes() {
     });
 }
 
-/// The posts are acknowledged but not stable, so the checkpoints of their shard do not contain them.
-#[test]
-fn checkpoint_keeps_the_log_of_slices_that_are_not_applied() {
-    let configure = |config: &mut SimulationConfig| {
-        (config.settings.shard_segment_bytes, config.settings.shard_checkpoint_log_bytes) = (1_000, 1_000);
-    };
-    run_configured_scenario(configure, |fixture| {
-        commit_loop_on_lost_version(fixture, 10);
-        let mut terms = Workload::create_terms(fixture.offers[1].member_id, 1);
-        terms.wants = crate::large_replies::build_large_wants(1 << 30);
-        let post = Operation::Post(terms);
-        let requests = [(); 20].map(|()| fixture.workload.create_request(post.clone()));
-        let request_indexes = requests.each_ref().map(|request| fixture.submit_write(request, None));
-        let commits = request_indexes.map(|index| expect_commit(fixture.wait_for_result(index)));
-        fixture.run_for(SECOND);
-        lose_all_logs_and_recover(fixture);
-        assert_eq!(requests.map(|request| expect_commit(fixture.execute_write(&request, None))), commits);
-    });
-}
-
 #[test]
 fn follower_ignores_the_acceptance_of_its_disk_by_a_sequencer_that_does_not_lead() {
     run_scenario(|fixture| {
