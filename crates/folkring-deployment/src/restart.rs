@@ -4,6 +4,7 @@
 //! a supervisor completes its restart without it, so it can be interrupted and repeated at any time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{File, TryLockError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -51,6 +52,13 @@ pub fn restart_machines(
 ) -> Result<Vec<RestartWave>> {
     let mut restart =
         Restart { directory, operator: directory.open_operator()?.with_long_timeout(), timeout, report_wait };
+    // Two commands would both see the end of a wave, and then each take a replica of the same shard.
+    let lock = File::open(directory.get_bundle().path)?;
+    ensure!(
+        !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)),
+        "another `cluster restart` is running from {}",
+        directory.path().display()
+    );
     let map = directory.read_map()?;
     if !map.is_local {
         wait_until(timeout.min(SILENCE_TIMEOUT), report_wait, || {

@@ -39,8 +39,12 @@ impl Hosts {
     }
 
     fn count_supervisor_starts(&self, index: usize) -> usize {
+        self.count_log_lines(index, "supervisor started")
+    }
+
+    fn count_log_lines(&self, index: usize, text: &str) -> usize {
         let log = std::fs::read_to_string(self.get_path("data", index).join("logs/supervisor.log")).unwrap();
-        log.matches("supervisor started").count()
+        log.matches(text).count()
     }
 }
 
@@ -98,8 +102,7 @@ fn restart_changes_nothing_if_one_machine_could_not_start_again() {
     hosts.install_executable(2, "/nonexistent");
     assert_command_fails(&hosts.directory, "cluster restart", "cannot execute");
     hosts.send_signal(2, Signal::USR2);
-    let log_file = hosts.get_path("data", 2).join("logs/supervisor.log");
-    wait_until(|| std::fs::read_to_string(&log_file).unwrap().contains("the machine does not restart"));
+    wait_until(|| hosts.count_log_lines(2, "the machine does not restart") > 0);
     hosts.install_executable(2, EXECUTABLE);
     std::fs::remove_dir_all(hosts.get_path("bundle", 1)).unwrap();
     assert_command_fails(&hosts.directory, "cluster restart", "cannot start this machine");
@@ -109,6 +112,22 @@ fn restart_changes_nothing_if_one_machine_could_not_start_again() {
     let result = run_command(&hosts.directory, "cluster restart").unwrap();
     assert_eq!(result["waves"].as_array().unwrap().len(), 3);
     assert_eq!([0, 1, 2].map(|index| hosts.count_supervisor_starts(index)), [2; 3]);
+}
+
+#[test]
+fn restart_excludes_a_second_one_and_can_be_repeated_after_an_interruption() {
+    let hosts = Hosts::start_with_command("cluster init");
+    let workload = Workload::start(&hosts.directory);
+    // After a health check, each wave lasts for `withdrawal_notice_ms`.
+    (0..3).for_each(|index| wait_until(|| is_success(&hosts.connect_api(index), "/healthz")));
+    let mut restart = super::RunningCommand::spawn(&hosts.directory, "cluster restart");
+    wait_until(|| (0..3).any(|index| hosts.count_log_lines(index, "supervisor stopping") > 0));
+    assert_command_fails(&hosts.directory, "cluster restart", "another `cluster restart`");
+    restart.process.kill().unwrap();
+    restart.process.wait().unwrap();
+    assert_eq!(run_command(&hosts.directory, "cluster restart").unwrap()["restarted_machine_count"], 3);
+    assert!((0..3).map(|index| hosts.count_supervisor_starts(index)).sum::<usize>() >= 7);
+    workload.verify_results();
 }
 
 /// Posts through gRPC without any retry.
