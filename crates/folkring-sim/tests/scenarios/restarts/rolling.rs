@@ -2,9 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use folkring_sim::{BudgetRun, MILLISECOND, Microseconds, PlannedStop, Simulation, SimulationConfig};
+use folkring_sim::{
+    BudgetRun, MILLISECOND, MessageFate, Microseconds, PlannedStop, SECOND, Simulation, SimulationConfig,
+};
 use folkring_topology::plan_restart_wave;
+use folkring_wire::{Message, Role};
 
+use crate::fixture::run_scenario;
 use crate::slow_nodes::get_counter;
 
 const MAX_GAP: Microseconds = 100 * MILLISECOND;
@@ -68,4 +72,24 @@ fn single_chain_of_followers_restarts_without_a_gap_or_a_new_map() {
 #[test]
 fn wide_cluster_restarts_without_a_gap_or_a_new_map() {
     verify_rolling_restart(|config| config.set_wide_layout(2, 2));
+}
+
+#[test]
+fn restarted_proxy_is_healthy_but_not_ready_until_its_cache_is_warm() {
+    run_scenario(|fixture| {
+        let proxy = fixture.cluster.list_nodes(Role::Proxy)[0];
+        fixture.intercept_messages(MessageFate::Hold, move |envelope| {
+            envelope.to == proxy && matches!(envelope.message, Message::Validated { .. })
+        });
+        fixture.cycle_power([proxy]);
+        fixture.run_for(5 * SECOND);
+        assert!(fixture.cluster.is_healthy());
+        assert_eq!(
+            fixture.cluster.get_node(proxy).unwrap().find_readiness_problem().unwrap(),
+            "filling its cache"
+        );
+        fixture.cluster.release_held_messages();
+        fixture.run_for(SECOND);
+        assert!(fixture.cluster.are_all_nodes_ready());
+    });
 }
