@@ -146,7 +146,7 @@ async fn post_through_streams(hosts: &Hosts, client_index: usize, record_commit:
             return;
         }
     };
-    tokio::join!(post_offers(), post_offers());
+    futures::future::join_all((0..8).map(|_| post_offers())).await;
 }
 
 /// Posts over persistent connections, and moves to the next gateway only when a connection is refused.
