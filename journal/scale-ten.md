@@ -74,3 +74,67 @@ Each hop takes 1 to 2 ms, and an idle round trip 1.3. So this stage has no slack
 4. What does the loss of the leader, a log server or a cache cost at scale 10?
 5. Does the write gateways' stale filter still pay? Scale 20 is planned without it.
 6. Does scale 5 with 16 wants meet 150 ms within 3 GiB per machine?
+
+## The whole workload
+
+The third cluster ran `196e4873`, built with `--release`, with the derived tick, which settled at 16 ms. Its hosts were noisier than the others: an idle round trip had a p99 of 11 ms instead of 4, and three or four
+generators at a time lost 40 to 70% of their CPU time. No run had a violation or an unverified event.
+
+| Run | Seconds | p50 | p99; stall-free | Omitted | Feed lag p99, stall-free | Clear efficiency | Refused | Largest machine |
+|---|---|---|---|---|---|---|---|---|
+| Scale 10 | 120 | 71 | 324; **190** | 6% | 234 | 0.970 | 0.2% | 1.6 GiB |
+| Scale 10 without the stale filter, and without four generators | 48 | 69 | 247; 233 | 3% | 243 | 0.998 | 0 | 1.5 GiB |
+| Scale 5 with 16 wants, without those generators | 48 | 65 | 754; **220** | 3% | 176 | 0.918 | 1.8% | 1.6 GiB |
+
+**Both p99s miss 150 ms, and two of the runs miss the clear efficiency.** In the first, one generator fell up to 13 s behind and had 1.5 million timeouts, where no other had more than 25. In the third, three
+generators were 7 to 14 s behind. The stall-free figure keeps the requests that queue behind a stall, so `generator` is the largest stage of its slowest loops. But that is not the whole miss: the median
+second of the first run had a p99 of about 150 ms by itself.
+
+The stale filter no longer decides anything at scale 10. Without it, 30 write gateways replace 43 and 15 feed relays, and two more caches are needed. The median was equal, and the bursts were worse: their seconds had a p99 of 264 to 590 ms, against
+106 to 322 in three of the first run's four. The time went to `proxy_network` and `validation`, so scale 20, which has no filter, needs its reserve in the proxies.
+
+### Where the time goes
+
+| Stage of the first run, in ms and stall-free | p50 | p99 | Mean of the slowest 2% |
+|---|---|---|---|
+| `generator` | 0.4 | 11 | 495 |
+| Waiting for a tick: `client_queue`, `tick` and `ordering` | 7.3, 4.5 and 4.3 | 18, 16 and 19 | 12, 9 and 7 |
+| `client_network` | 3.8 | 27 | 26 |
+| `admission` | 0.4 | 5 | 4 |
+| `proxy_network` | 3.9 | 23 | 17 |
+| `validation` | 6.8 | 34 | 22 |
+| `leader_network`, which includes the stripe's syncs | 11.2 | 50 | 34 |
+| `commit` | 3.5 | 9 | 4 |
+| `durability` | 16.2 | 60 | 41 |
+| A cleared loop | 71 | 190 | |
+| The limit: four idle round trips, half a tick and a sync | 16 | | |
+| The same with the wide path's 18 hops, which are nine round trips | 25 | | |
+
+| Median machine, in % | Computing | System calls | Network | Stolen; the worst machine | Idle | Run queue | Packets/s | MB/s |
+|---|---|---|---|---|---|---|---|---|
+| Leader | 20 | 4 | 31 | 7 at most | About 40 | 16 | 3,000 | 14 |
+| Log server (15) | 15 | 5 | 32 | 3; 7 | 45 | 16 | 3,600 | 30 |
+| Proxy (15) | 15 | 3 | 21 | 2; 7 | 59 | 10 | 2,600 | 22 |
+| Cache (6) | 15 | 3 | 22 | 4; 22 | 54 | 13 | 2,400 | 18 |
+| Write gateway (43) | 18 | 3 | 25 | 1; 28 | 52 | 13 | 2,600 | 17 |
+| Storage (27) | 24 | 6 | 18 | 1; 28 | 49 | 49 | 1,400 | 6 |
+| Feed gateway (59) | 5 | 2 | 17 | 6; 36 | 64 | 8 | 1,700 | 17 |
+
+No role is saturated, and the tunnel takes more than Folkring's code on every machine but storage. The median is 2.8 times the limit of its path. The tail is spread over the stages, because the hypervisor stalls some
+machine on one of 18 hops. It is longest in `durability`, which needs two of three zones for each of 18 shards, and in `leader_network`. What stands in the way is the number of hops on machines that stall.
+
+### Faults at scale 10
+
+`wide-faults.toml` followed on the same cluster. Its quiet seconds had a p99 of 100 to 250 ms.
+
+| Paused; cut off; without power | Gap in ms | Refused attempts |
+|---|---|---|
+| **Leader** | **314; 632; 293** | 2,714,000; 416,000; 368,000 |
+| Log server | 52; 41; 34 | 0 |
+| Cache | 41; 26; 34 | 0; 0; 4,155 |
+
+The logs show why the leader misses 150 ms. The first takeover came after 74 ms. About 80 ms later the new leader was silent for more than 60 ms and was deposed, and so were the next two. These needless takeovers
+raised the timeout to 320 ms, which the second fault then paid in full.
+
+One cause of that silence is new memory. On these machines, the first write to huge pages took 2.2 to 2.5 ms per MiB. A new leader grew by 43 MB on average, which fits the rings of its window. Followers now grow those rings as the log advances.
+By our estimate that removes only 20 ms from the first long turn, and it has not been measured alone.

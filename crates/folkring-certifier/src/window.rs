@@ -10,12 +10,15 @@ use folkring_book::{OfferId, OfferState, Revision};
 use folkring_keys::{Decision, IdKey, Update};
 use folkring_role::context::{MemoryAdvisor, reserve_vector};
 
+use crate::Certifier;
 use crate::table::{Sequence, Table};
 
 /// Several seconds of batches. An older validation is repeated.
 const MAX_MARK_COUNT: usize = 16_384;
 /// The distinct validations that a batch usually has.
 const MAX_FOUND_MARK_COUNT: usize = 8;
+/// About one huge page of both rings.
+const MAX_PREFAULTED_COUNT: u64 = 16_384;
 const NO_STATE: u32 = u32::MAX;
 
 /// The window has lost a write that may be newer than the validation.
@@ -50,7 +53,7 @@ pub(crate) struct Window {
     offers: Table,
     /// Shared by request ids, the keys of offers and the keys of members.
     ids: Table,
-    /// A power of two. Both rings grow to this length as they are used, so a spare window needs no memory for them.
+    /// A power of two. Both rings grow to this length with the log, so an idle cluster needs no memory for them.
     ring_length: usize,
     /// A ring, indexed by the sequence number.
     writes: Vec<Write>,
@@ -69,6 +72,18 @@ fn store_in_ring<T>(ring: &mut Vec<T>, index: usize, value: T) {
     match ring.get_mut(index) {
         Some(element) => *element = value,
         None => ring.push(value),
+    }
+}
+
+impl Certifier {
+    /// Grows the rings of a spare certifier as the log advances to `revision`. On a virtual machine, new memory can cost 2 ms
+    /// per MiB, which a new leader would pay while it certifies its backlog. See `journal/scale-ten.md`.
+    pub fn prefault_window(&mut self, revision: Revision) {
+        let count = revision.0.saturating_sub(std::mem::replace(&mut self.revision, revision).0);
+        let count = count.min(MAX_PREFAULTED_COUNT) as usize;
+        let Window { writes, states, ring_length, .. } = &mut self.window;
+        writes.resize((writes.len() + count).min(*ring_length), Write::default());
+        states.resize((states.len() + count).min(*ring_length), OfferState::default());
     }
 }
 
@@ -250,6 +265,20 @@ impl Window {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn spare_window_grows_with_the_log_in_bounded_steps() {
+        let mut certifier = Certifier::new(1 << 16, Revision(0));
+        let lengths = [0, 100, 100, 1 << 40, 1 << 41, 1 << 42].map(|revision| {
+            certifier.prefault_window(Revision(revision));
+            (certifier.window.writes.len(), certifier.window.states.len())
+        });
+        assert_eq!(
+            lengths,
+            [(1, 0), (101, 100), (101, 100), (16_485, 16_484), (32_768, 32_768), (32_768, 32_768)]
+        );
+        assert!(certifier.window.is_unused());
+    }
 
     const OFFER_ID: OfferId = OfferId(1);
 

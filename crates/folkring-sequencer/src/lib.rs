@@ -393,6 +393,7 @@ impl RoleMachine for Sequencer {
     fn poll(&mut self, context: &mut Context) {
         if let Some(certifier) = &mut self.spare_certifier {
             certifier.grow_window(compute_window_entry_count(context), context.advise_huge_pages);
+            certifier.prefault_window(self.consensus.applied().position.revision);
         }
         self.poll_log_recovery(context);
         self.consensus.poll(context);
