@@ -32,8 +32,8 @@ differed by a factor of two. Cells have the best of five alternating runs in ns 
 
 - The codecs write the bytes of the derived ones, so the gateway is unchanged, and a random test compares the two. With the other parts of step 1, they took decoding from about 2,000 instructions to 1,000.
 - A candidate that commits against its validated states needs no decoding for its verdict. The batch keeps a cursor to each candidate for the others.
-- In step 2, a usual request waits as 80 bytes that refer to its submission, with 24 bytes per leg. It is decoded again in each stage, into memory that the previous request has just left.
-  That gives back the saved instructions. It also takes a waiting loop from about 1,800 bytes to 300, which matters in an overload.
+- In step 2, a usual request waits as 72 bytes that refer to its submission, with 24 bytes per leg. It is decoded again in each stage, into memory that the previous request has just left.
+  That gives back the saved instructions. It also takes a waiting loop from about 1,800 bytes to 350, which matters in an overload.
 
 The benchmark overstates the gain, because its memory stays in the cache. So we also ran two local clusters **at the same time**, with `folkring.toml` at scale 1, a tick of 25 ms, one stripe, four partitions and
 one stale filter among three gateways. Cells have the proxies' user time in ms per second.

@@ -20,7 +20,10 @@ every message, and MB/s. Scale 10 has 200 machines and a tick of 20 ms.
 | Storage machine | | 562; 756; 3.9 | | 934; 1,310; 4.0 |
 
 The first runs sent every id to the shards, so they have no figure for proxies and storage. The later ones send 1.7%, as the real workload does. They also include the frame relays and the rarer acknowledgements of the stream.
-The simulated mix has few losing candidates, and about half of the real bytes at the leader. Scale 30 on 1,000 machines did not finish within 150 s on the loaded host.
+The simulated mix has few losing candidates, and about half of the real bytes at the leader. The layout for scale 20 passes the run's failures without a violation, at the rates of scale 1.
+
+**The layout for scale 30 on 1,000 machines still inflates itself,** to 69 proxies, 23 stripes and 17 partitions. At the rates of scale 1, the leader has 3,267 messages/s, a log server 3,773 and a cache 4,260.
+Those exceed the budget of 3,500 packets/s, so plan 1,000 servers for scale 20.
 
 ## What each change gains alone
 
@@ -58,7 +61,7 @@ of 1.5 s. At scale 2 the p99 fell from 1,589 to 238 ms on a saturated host, and 
 
 A small server pays much more per packet than loopback does, so **we expect the leader's machine above half of its core**:
 
-| % of the leader's machine | Scale 10 at a tick of 15 ms, measured | Scale 20 at 25 ms, extrapolated |
+| % of the leader's machine | Scale 10 at a tick of 15 ms; the sums are measured | Scale 20 at 25 ms, extrapolated |
 |---|---|---|
 | Packets | 26 | 21 |
 | Bytes | 11 | 18 |
