@@ -33,3 +33,7 @@ A gateway had a limit of 10,000 connections, which the streams alone would have 
 | `folkring bench` at scale 0.1 with 100,000 members, 6,700 events/s in the streams | 3.3 s | 152 MB | 416 MB | 1.02, with the load | -1.5 ms | 3.5 ms |
 
 A stream costs 22 KB, or 40 KB with TLS. The idle CPU time is that of 10,000 progress events per second and of the probe's posts. A busy gateway with 10,000 TLS connections would thus exceed 500 MB; HTTP/2 avoids a connection for each stream, but we have not measured it.
+
+We later measured TLS beside scale 0.1 with 100,000 members, on a host with a load average of 60. The gateway grew from 70 to **836 MB**, far above that estimate. Each TLS connection
+had a pipe with two copy buffers, which only HTTP/2 needs, and each connection's task had room for every way of serving it. Without both, the peak was **417 MB**, in a run twice as long. These are single runs,
+and the two changes were not measured apart. A gateway's own memory grows with the load, so at scale 1 the sum may still exceed 500 MB.
