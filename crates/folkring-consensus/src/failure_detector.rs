@@ -17,12 +17,16 @@ use folkring_wire::sequencer::message::Liveness;
 /// takeover doubles it for 10 s, and stalls that recur under every leader cause one takeover per period.
 const BACKOFF_PERIOD: Duration = Duration::from_secs(20);
 const MAX_BACKOFF_EXPONENT: u32 = 4;
+/// A new leader gets the whole `election_timeout` for this long. It can stall while it takes on the backlog of its election,
+/// and each successor would stall for longer.
+const STARTUP_DURATION: Duration = Duration::from_millis(900);
 
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     /// Of the last leader that this follower has heard.
     term: u64,
     leader_incarnation: u64,
+    startup_end: Instant,
     leader_clock: RemoteClock,
     newest_clock_us: u64,
     timeout: Duration,
@@ -75,7 +79,12 @@ impl FailureDetector {
             return;
         }
         if liveness.term > self.term {
-            *self = Self { term: liveness.term, leader_incarnation: incarnation, ..Self::default() };
+            *self = Self {
+                term: liveness.term,
+                leader_incarnation: incarnation,
+                startup_end: context.now + STARTUP_DURATION,
+                ..Self::default()
+            };
         }
         let now = context.now;
         self.leader_clock.record_sample(now, clock_us);
@@ -84,8 +93,11 @@ impl FailureDetector {
         let exponent = (backoff.div_duration_f64(BACKOFF_PERIOD).round() as u32).min(MAX_BACKOFF_EXPONENT);
         let busy_timeout = context.get_silence_timeout() + quorum_delay;
         let max_timeout = context.settings.election_timeout();
-        let timeout =
-            if liveness.is_busy { max_timeout.min(busy_timeout * (1 << exponent)) } else { max_timeout };
+        let timeout = if liveness.is_busy && now >= self.startup_end {
+            max_timeout.min(busy_timeout * (1 << exponent))
+        } else {
+            max_timeout
+        };
         // A forwarded append can arrive after a later message, and one from an idle time would extend the deadline.
         let deadline = timeout.checked_sub(age).map(|remaining| now + remaining);
         if deadline.is_some() && clock_us >= self.newest_clock_us {
@@ -172,12 +184,18 @@ mod tests {
 
     #[test]
     fn growing_backlog_makes_the_leader_overdue_although_messages_arrive() {
-        let suspicion_ms = find_suspicion_ms(BUSY, |sent_ms| sent_ms.saturating_sub(200) / 2, 0..0);
-        assert!((280..330).contains(&suspicion_ms.unwrap()), "{suspicion_ms:?}");
+        let suspicion_ms = find_suspicion_ms(BUSY, |sent_ms| sent_ms.saturating_sub(900) / 2, 0..0);
+        assert!((980..1_030).contains(&suspicion_ms.unwrap()), "{suspicion_ms:?}");
+    }
+
+    #[test]
+    fn new_leader_may_stall() {
+        let get_delay_ms = |sent_ms: u64| if (100..350).contains(&sent_ms) { 350 - sent_ms } else { 0 };
+        assert_eq!(find_suspicion_ms(BUSY, get_delay_ms, 0..0), Some(1_042));
     }
 
     #[test]
     fn own_stall_does_not_make_the_leader_overdue() {
-        assert_eq!(find_suspicion_ms(BUSY, |_| 1, 300..700), Some(1_043));
+        assert_eq!(find_suspicion_ms(BUSY, |_| 1, 910..990), Some(1_043));
     }
 }

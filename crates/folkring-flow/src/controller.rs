@@ -35,6 +35,8 @@ pub(crate) const BASE_LATENCY_TICKS: u32 = 3;
 const MIN_LATENCY_RISE: Duration = Duration::from_millis(3);
 const MAX_LATENCY_RISE: Duration = Duration::from_millis(40);
 const RISING_SAMPLE_COUNT: usize = 6;
+/// A time without any result counts as a stall from this length on.
+const MIN_STALL_DURATION: Duration = Duration::from_millis(150);
 /// The rate that leases guarantee, in units of the mean throughput: with spare credits, and without them at a load of 100%.
 pub(crate) const SPARE_RATE_FACTOR: f64 = 2.0;
 const LIMITED_RATE_FACTOR: f64 = 0.75;
@@ -94,6 +96,8 @@ pub struct CreditController {
     limited_times: Option<(Instant, Instant)>,
     /// The latency is above the target because of a queue. Leases then guarantee no rate.
     is_congested: bool,
+    /// Until this time, the backlog of an election or a stall can explain a high latency.
+    backlog_until: Instant,
     /// When the last congestion began, and the throughput then, or the inherited limit. It shows a loss of capacity a second
     /// before the load does.
     last_congestion: Option<(Instant, f64)>,
@@ -120,6 +124,7 @@ impl CreditController {
             estimate: Estimate::default(),
             limited_times: None,
             is_congested: false,
+            backlog_until: now,
             last_congestion: None,
             excess_since: None,
             base_latency_limit: None,
@@ -202,7 +207,9 @@ impl CreditController {
     fn add_sample(&mut self, now: Instant) {
         let Demand { completed_weight, latency_sum_us, .. } = self.divider.take_demand(now);
         let latency = Duration::from_micros(latency_sum_us / completed_weight);
-        self.inherited_baseline = None;
+        if self.inherited_baseline.take().is_some() || now >= self.sample_start + MIN_STALL_DURATION {
+            self.backlog_until = now + HISTORY_DURATION;
+        }
         self.samples.retain(|sample| now < sample.start + HISTORY_DURATION);
         self.samples.push_back(Sample {
             start: std::mem::replace(&mut self.sample_start, now),
@@ -236,13 +243,16 @@ impl CreditController {
                 (MIN_LATENCY_RISE..MAX_LATENCY_RISE).contains(&later.latency.saturating_sub(earlier.latency))
             })
             .count();
-        // After a stall the oldest results come first, so the latency is as high, but falls.
+        // The backlog of a stall has the latency of a queue, but drains unless the capacity is gone.
+        let is_backlog = now < self.backlog_until
+            && load_percent < SATURATED_LOAD_PERCENT
+            && self.last_congestion.is_none();
         let previous_latency = self.samples.iter().rev().nth(1).map(|sample| sample.latency);
         let is_long_queue =
             previous_latency.is_some_and(|previous| (MAX_BASE_LATENCY..=latency).contains(&previous));
         let was_congested = self.is_congested;
         self.is_congested = latency > self.estimate.compute_target_latency()
-            && (was_congested || rise_count >= RISING_SAMPLE_COUNT || is_long_queue);
+            && (was_congested || !is_backlog && (rise_count >= RISING_SAMPLE_COUNT || is_long_queue));
         self.last_congestion.take_if(|(start, _)| now > *start + HISTORY_DURATION);
         if self.is_congested && !was_congested {
             self.last_congestion = Some((now, self.measure_results(latency).0));

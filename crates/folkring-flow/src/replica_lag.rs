@@ -2,7 +2,7 @@
 //!
 //! The lag is the time in which the log grew from a replica's applied revision to its shard's durable one. With one
 //! replica down or far behind, the slower of the other two therefore counts. With two down, the durable revision stops
-//! too, so there is no lag, and the shard is fenced instead.
+//! too, so there is no lag, and the shard is fenced instead. A pause of the log leaves the replicas no work, so it is no lag either.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,8 +15,9 @@ const HISTORY_DURATION: Duration = Duration::from_millis(1_500);
 
 #[derive(Default)]
 pub struct ReplicaLagMeter {
-    /// Commit revisions, oldest first.
+    /// Commit revisions, oldest first, on a clock that stops while the log does.
     history: VecDeque<(Instant, Revision)>,
+    sampled_at: Instant,
     lag: Duration,
 }
 
@@ -28,11 +29,16 @@ impl ReplicaLagMeter {
         commit_revision: Revision,
         shards: impl Iterator<Item = [(Revision, Revision); 3]>,
     ) -> Duration {
-        if self.history.back().is_some_and(|&(time, _)| now < time + SAMPLE_PERIOD) {
+        if now < self.sampled_at + SAMPLE_PERIOD {
             return self.lag;
         }
-        self.history.retain(|&(time, _)| now < time + HISTORY_DURATION);
-        self.history.push_back((now, commit_revision));
+        let step = now.duration_since(std::mem::replace(&mut self.sampled_at, now)).min(2 * SAMPLE_PERIOD);
+        let (mut now, last_revision) = self.history.back().copied().unwrap_or_default();
+        if commit_revision > last_revision {
+            now = now + step;
+            self.history.retain(|&(time, _)| now < time + HISTORY_DURATION);
+            self.history.push_back((now, commit_revision));
+        }
         let find_commit_time = |revision| {
             let index = self.history.partition_point(|&(_, committed)| committed < revision);
             self.history.get(index).map_or(now, |&(time, _)| time)
@@ -64,6 +70,20 @@ mod tests {
             meter.measure_lag(Instant(now_ms * 1_000), Revision(now_ms), shards.into_iter());
         }
         meter.lag.as_millis()
+    }
+
+    /// The replicas are always 100 revisions behind. Nothing commits for 600 ms, whether or not the meter is called.
+    #[test]
+    fn pause_of_the_log_is_no_lag() {
+        for is_called in [false, true] {
+            let mut meter = ReplicaLagMeter::default();
+            for now_ms in (1_000..3_000_u64).filter(|now_ms| is_called || !(2_000..2_600).contains(now_ms)) {
+                let revision = Revision(now_ms - now_ms.saturating_sub(2_000).min(600));
+                let shards = [[(Revision(revision.0 - 100), revision); 3]].into_iter();
+                let lag = meter.measure_lag(Instant(now_ms * 1_000), revision, shards);
+                assert!(lag <= Duration::from_millis(200), "the lag is {lag:?} at {now_ms} ms");
+            }
+        }
     }
 
     #[test]

@@ -59,3 +59,26 @@ fn loss_of_the_leaders_zone_among_machines_that_stall_causes_no_refusal_on_the_w
         verify_loss_of_leaders_zone(start_run_near_plan(seed, true), 0.3, 3);
     }
 }
+
+/// The leader is 60% busy, so the backlog of the gap takes about 0.6 s to drain.
+#[test]
+fn backlog_of_a_long_gap_causes_no_refusal() {
+    for seed in [0, 1] {
+        let mut run = start_run_near_plan(seed, true);
+        run.set_cost(Role::Sequencer, 100);
+        let cluster = &mut run.fixture.cluster;
+        let (map, leader) = (cluster.map.clone(), cluster.find_leader().unwrap());
+        for &machine_id in map.machines.keys() {
+            cluster.network.add_stalls(machine_id, cluster.now..cluster.now + 5 * SECOND, 0.05);
+        }
+        run.offer_load(PEAK_RATE, 1_200);
+        for (is_paused, duration_ms) in [(true, 400), (false, 2_000)] {
+            let cluster = &mut run.fixture.cluster;
+            map.list_nodes(Role::Sequencer)
+                .for_each(|node_id| cluster.set_paused(node_id, is_paused || node_id == leader));
+            run.offer_load(PEAK_RATE, duration_ms);
+        }
+        run.print_timeline("long gap");
+        assert_eq!(run.get_counter("gateway_overload_refusals"), 0, "seed {seed}");
+    }
+}
