@@ -91,7 +91,7 @@ generators were 7 to 14 s behind. The stall-free figure keeps the requests that 
 second of the first run had a p99 of about 150 ms by itself.
 
 The stale filter no longer decides anything at scale 10. Without it, 30 write gateways replace 43 and 15 feed relays, and two more caches are needed. The median was equal, and the bursts were worse: their seconds had a p99 of 264 to 590 ms, against
-106 to 322 in three of the first run's four. The time went to `proxy_network` and `validation`, so scale 20, which has no filter, needs its reserve in the proxies.
+181 to 322 in three of the first run's four. The time went to `proxy_network` and `validation`, so scale 20, which has no filter, needs its reserve in the proxies.
 
 ### Where the time goes
 
@@ -108,7 +108,7 @@ The stale filter no longer decides anything at scale 10. Without it, 30 write ga
 | `durability` | 16.2 | 60 | 41 |
 | A cleared loop | 71 | 190 | |
 | The limit: four idle round trips, half a tick and a sync | 16 | | |
-| The same with the wide path's 18 hops, which are nine round trips | 25 | | |
+| The same with the wide path's 16 hops, which are eight round trips | 24 | | |
 
 | Median machine, in % | Computing | System calls | Network | Stolen; the worst machine | Idle | Run queue | Packets/s | MB/s |
 |---|---|---|---|---|---|---|---|---|
@@ -120,8 +120,8 @@ The stale filter no longer decides anything at scale 10. Without it, 30 write ga
 | Storage (27) | 24 | 6 | 18 | 1; 28 | 49 | 49 | 1,400 | 6 |
 | Feed gateway (59) | 5 | 2 | 17 | 6; 36 | 64 | 8 | 1,700 | 17 |
 
-No role is saturated, and the tunnel takes more than Folkring's code on every machine but storage. The median is 2.8 times the limit of its path. The tail is spread over the stages, because the hypervisor stalls some
-machine on one of 18 hops. It is longest in `durability`, which needs two of three zones for each of 18 shards, and in `leader_network`. What stands in the way is the number of hops on machines that stall.
+No role is saturated, and the tunnel takes more than Folkring's code on every machine but storage. The median is three times the limit of its path. The tail is spread over the stages, because the hypervisor stalls some
+machine on one of 16 hops. It is longest in `durability`, which needs two of three zones for each of 18 shards, and in `leader_network`. What stands in the way is the number of hops on machines that stall.
 
 ### Faults at scale 10
 
