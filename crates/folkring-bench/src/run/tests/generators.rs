@@ -1,8 +1,9 @@
 //! Several generators merge their measurements, and together verify the whole run.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -27,7 +28,11 @@ fn run_workload(
     options: RunOptions,
     get_system: impl Fn(usize) -> Arc<DefectiveSystem>,
 ) -> [Result<Report>; 3] {
-    let coordinator = Some(TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string());
+    // On 127.0.0.1, another socket could take the port before the coordinator does.
+    static RUN_COUNT: AtomicU8 = AtomicU8::new(0);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let address = Ipv4Addr::new(127, 200 + RUN_COUNT.fetch_add(1, Ordering::Relaxed), high, low);
+    let coordinator = Some(TcpListener::bind((address, 0)).unwrap().local_addr().unwrap().to_string());
     let options = RunOptions { generator_count: 3, coordinator, ..options };
     let threads = [0, 1, 2].map(|generator_index| {
         let (options, system) =
