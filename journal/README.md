@@ -32,6 +32,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [stripes](stripes.md) | The log servers as built, their guards, and what each slow machine costs. |
 | [cache-partitions](cache-partitions.md) | Ask one copy of a partition and hedge, and keep the gateways' stale filter. |
 | [cache-rows](cache-rows.md) | The cache's rows in size classes, and why 90 ns per change was missed. |
+| [proxy-cpu](proxy-cpu.md) | Keep waiting requests encoded, because cache misses cost a proxy more than instructions. |
+| [write-path-cpu](write-path-cpu.md) | Where 32 cores go at scale 8, a cheaper generator, client and gateway, and what still limits one machine |
 
 ## Overload and slow machines
 
@@ -54,6 +56,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [core-affinity](core-affinity.md) | Pin the nodes of a local cluster to cores on a large host. |
 | [standing-alternatives](standing-alternatives.md) | One rule by which clients, gateways and subscribers hedge and leave a slow neighbour. |
 | [refusals-after-a-takeover](refusals-after-a-takeover.md) | The leases' floor was below the peak load, so stalls cut the throughput. |
+| [faults-under-load](faults-under-load.md) | Why a returning failure domain caused gaps and refusals, and how catch-up is paced |
+| [wide-scenarios](wide-scenarios.md) | The simulator's scenarios that failed on wide layouts, and why |
 
 ## Failures and recovery
 
@@ -104,6 +108,11 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [wide-layouts](wide-layouts.md) | Which cluster gets stripes and partitions, how a running one widens, and how it follows surges and full disks. |
 | [controls](controls.md) | Keep the halt and suspensions in the map, and make them exact without a leader that reads members. |
 | [quotas](quotas.md) | A rate over all gateways, and an exact count of open offers. |
+| [cluster-version](cluster-version.md) | One replicated version gates all formats and rules, and golden files catch an ungated change. |
+| [rolling-restarts](rolling-restarts.md) | The graceful stop, readiness and waves, with runs on 100 servers |
+| [load-balancers](load-balancers.md) | One public endpoint counts as four gateways, and what nginx did to write streams |
+| [declared-first-start](declared-first-start.md) | A first start that may stay in a manifest, and Kubernetes without an engine |
+| [restored-credentials](restored-credentials.md) | Keep the tokens and the authority in a restore, without trusting the old machines. |
 
 ## API and clients
 
@@ -131,6 +140,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [replica-arrays](replica-arrays.md) | Shared numpy columns, a faster download and the refresh in place. |
 | [recordings](recordings.md) | The file and the replay of `watch --record`. |
 | [fleet-conduct](fleet-conduct.md) | Why a client computes a fleet's conduct, and which figures expose a leg that takes the surplus. |
+| [frame-relays](frame-relays.md) | Log servers encode the feed once, and relays forward it. |
+| [paged-downloads](paged-downloads.md) | A gateway copies a snapshot, so that a slow download does not expire. |
 
 ## Measurements
 
@@ -154,6 +165,9 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [generator-stalls](generator-stalls.md) | Omit the requests near a generator's stall, by a rule that cannot hide a server's. |
 | [failover-on-real-machines](failover-on-real-machines.md) | Faults and tails on 100 one-core servers, before and after the cheap takeover. |
 | [wide-path-on-real-machines](wide-path-on-real-machines.md) | Where the time goes at scale 7 on 100 one-core servers, inline and wide, and scale 1 with standing alternatives. |
+| [scale-ten](scale-ten.md) | Where the time goes at scale 10 on 200 servers. A shorter tick pays only with fewer packets. |
+| [scale-twenty](scale-twenty.md) | Each job's packets at scale 20, two collectors per zone, and why the leader will be the limit |
+| [http-load](http-load.md) | The load over HTTP measured its generator, and feeds no longer delay writes. |
 
 ## Checks and reviews
 

@@ -10,6 +10,7 @@ The [journal](../README.md) has the design decisions.
 | [control-group-limits](control-group-limits.md) | The cache ignored a version-1 control group |
 | [events-behind-nginx](events-behind-nginx.md) | nginx delayed an event by 87 s |
 | [fast-gateway-clock](fast-gateway-clock.md) | One gateway's fast clock failed its clients with `UNAUTHENTICATED` |
+| [fetch-backoff-after-a-lost-body](fetch-backoff-after-a-lost-body.md) | Gateways waited for an old fetch after the log's recovery |
 | [gateway-without-proxies](gateway-without-proxies.md) | A gateway that reached no proxy counted as healthy |
 | [silent-name-server](silent-name-server.md) | A silent name server kept nodes and commands from connecting |
 | [stacked-backup-mounts](stacked-backup-mounts.md) | A follower ignored an archive that was mounted over a mount point |
