@@ -22,6 +22,7 @@ use folkring_wire::batch::TransactionWriter;
 use folkring_wire::certification::{CandidateHeader, CandidateReader};
 use folkring_wire::map::ExpiryTimes;
 use folkring_wire::order::Outcomes;
+use folkring_wire::version::{ClusterVersion, SUPPORTED_VERSIONS};
 
 use self::edits::RecentEdits;
 use self::rules::Findings;
@@ -48,6 +49,7 @@ pub struct Conditions<'a> {
     pub shard_refusals: &'a [Option<Refusal>],
     /// If false, every candidate is validated again.
     pub trusts_validations: bool,
+    pub cluster_version: ClusterVersion,
 }
 
 impl<'a> Conditions<'a> {
@@ -58,7 +60,15 @@ impl<'a> Conditions<'a> {
         shard_refusals: &'a [Option<Refusal>],
     ) -> Self {
         let times = ExpiryTimes::new(log_time, None);
-        Self { times, id_horizon: 0, fill_horizon: 0, slot_owners, shard_refusals, trusts_validations: true }
+        Self {
+            times,
+            id_horizon: 0,
+            fill_horizon: 0,
+            slot_owners,
+            shard_refusals,
+            trusts_validations: true,
+            cluster_version: SUPPORTED_VERSIONS.newest,
+        }
     }
 
     /// Whether replicas may have deleted a request id that states `time_s`.
@@ -273,7 +283,14 @@ impl Certifier {
         batch.member_keys.into_iter().for_each(|key| self.window.record_id(key));
         let (log_time, time_jump) = (conditions.times.log_time, conditions.times.jump);
         let [exceptions, failures] = self.outcomes.take_bytes();
-        let outcomes = Outcomes { previous_revision, log_time, time_jump, exceptions, failures };
+        let outcomes = Outcomes {
+            previous_revision,
+            log_time,
+            time_jump,
+            cluster_version: conditions.cluster_version,
+            exceptions,
+            failures,
+        };
         CertifiedBatch { outcomes, shard_revisions, candidate_count, revalidation_count }
     }
 }

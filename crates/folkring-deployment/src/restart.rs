@@ -29,8 +29,6 @@ const MAX_FAILURE_COUNT: u32 = 5;
 const MAX_LISTED_PROBLEM_COUNT: usize = 10;
 /// A longer wait is reported, and again at this interval.
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_secs(30);
-const SILENCE_PROBLEM: &str = "no sequencer answers, and nothing was changed. To upgrade release 0.2.0, stop `folkring machine` on \
-    every host, and start the new binary";
 
 type Problems = BTreeMap<MachineId, String>;
 
@@ -64,7 +62,7 @@ pub fn restart_machines(
         wait_until(timeout.min(SILENCE_TIMEOUT), report_wait, || {
             restart.operator.refresh_map()?;
             let is_silent = restart.operator.fetch_sequencer_views()?.is_empty();
-            Ok(is_silent.then(|| SILENCE_PROBLEM.to_owned()))
+            Ok(is_silent.then(|| "no sequencer answers, and nothing was changed".to_owned()))
         })?;
     } else if let Err(error) = check_wire_versions(directory) {
         ensure!(machine_ids.is_empty(), error);

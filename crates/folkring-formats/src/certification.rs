@@ -68,7 +68,10 @@ fn recorded_batches_give_the_same_keys_outcomes_and_transactions() {
                 "{}",
                 golden.describe_failure(INPUT_NAME, &details)
             );
-            let conditions = Conditions::new(log_time, &[ShardId(0); SLOT_COUNT], &[None]);
+            let conditions = Conditions {
+                cluster_version: golden.version,
+                ..Conditions::new(log_time, &[ShardId(0); SLOT_COUNT], &[None])
+            };
             let keys = extract_keys(&candidates, log_time);
             let outcomes = certifier.certify_keys(&keys, &conditions).outcomes;
             let mut transactions = TransactionWriter::default();

@@ -25,14 +25,10 @@ use folkring_wire::{ClusterMap, Message, NodeId, Role};
 use crate::golden::{Golden, describe_difference, format_bytes};
 use crate::payloads::{list_payloads, record_messages};
 
-/// The payloads that contain times, indexes or counters. Each is a serde type, or its other parts are also in another payload.
-const TIMING_DEPENDENT_PATHS: &[&str] = &[
-    "Health.nodes.encoded_status",
-    "Responses.responses",
-    "Sequencer.body.Raft.entries.header",
-    "Shard",
-    "Stripe.StoreBody.body",
-];
+/// The ends of the paths whose payloads contain times, indexes or counters. Each is a serde type, or its other parts are also in
+/// another payload.
+const TIMING_DEPENDENT_PATHS: &[&str] =
+    &["encoded_status", "entries.header", "responses", "Shard", "StoreBody.body"];
 /// A leader extrapolates the clocks of its followers. If half are this far behind and half ahead, its own clock is the log time.
 const FOLLOWER_OFFSET_MS: i64 = 3_000;
 /// Within this time, every node has received what a request has caused.
@@ -103,7 +99,7 @@ impl Script {
             for (path, bytes) in list_payloads(&message) {
                 // The same bytes can travel in several variants. An order is a serde type, with the hashes of whole bodies.
                 let field_name = path.rsplit('.').next().unwrap_or_default().to_owned();
-                if !(TIMING_DEPENDENT_PATHS.contains(&path.as_str())
+                if !(TIMING_DEPENDENT_PATHS.iter().any(|end| path.ends_with(end))
                     || field_name == "transactions" && Order::is_order(&bytes))
                 {
                     payloads.insert((field_name, bytes));

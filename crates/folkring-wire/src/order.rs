@@ -12,6 +12,7 @@ use crate::codec::{decode_value, encode_value};
 use crate::credit::Demand;
 use crate::map::{StripeId, TimeJump};
 use crate::validation::BatchName;
+use crate::version::ClusterVersion;
 use crate::{NodeId, Tick};
 
 /// A sequence of transactions starts with a revision, which is never 0.
@@ -52,16 +53,61 @@ pub struct BodyKeys {
 
 /// The leader's decisions about one batch. Together with its candidates, they determine its transactions and its verdicts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredOutcomes", into = "StoredOutcomes")]
 pub struct Outcomes {
     /// The batch's transactions have the revisions after this one.
     pub previous_revision: Revision,
     /// That of the batch's entry.
     pub log_time: UnixMillis,
     pub time_jump: Option<TimeJump>,
+    /// Selects the rules by which the leader has decided, and by which every other node must resolve the batch.
+    pub cluster_version: ClusterVersion,
     /// Describes each candidate that has not simply committed against its validated states, but only marks a failure.
     pub exceptions: Bytes,
     /// Why each failure has no transaction. Only the proxy needs that, so an order has none.
     pub failures: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredOutcomes {
+    previous_revision: Revision,
+    log_time: UnixMillis,
+    rules: StoredRules,
+    exceptions: Bytes,
+    failures: Bytes,
+}
+
+/// The first cluster version takes no byte of its own.
+#[derive(Serialize, Deserialize)]
+enum StoredRules {
+    FirstVersion,
+    FirstVersionWithJump(TimeJump),
+    LaterVersion(ClusterVersion, Option<TimeJump>),
+}
+
+impl From<Outcomes> for StoredOutcomes {
+    fn from(outcomes: Outcomes) -> Self {
+        let Outcomes { previous_revision, log_time, time_jump, cluster_version, exceptions, failures } =
+            outcomes;
+        let rules = match cluster_version == ClusterVersion::default() {
+            true => time_jump.map_or(StoredRules::FirstVersion, StoredRules::FirstVersionWithJump),
+            false => StoredRules::LaterVersion(cluster_version, time_jump),
+        };
+        Self { previous_revision, log_time, rules, exceptions, failures }
+    }
+}
+
+impl From<StoredOutcomes> for Outcomes {
+    fn from(
+        StoredOutcomes { previous_revision, log_time, rules, exceptions, failures }: StoredOutcomes,
+    ) -> Self {
+        let (cluster_version, time_jump) = match rules {
+            StoredRules::FirstVersion => (ClusterVersion::default(), None),
+            StoredRules::FirstVersionWithJump(jump) => (ClusterVersion::default(), Some(jump)),
+            StoredRules::LaterVersion(version, time_jump) => (version, time_jump),
+        };
+        Self { previous_revision, log_time, time_jump, cluster_version, exceptions, failures }
+    }
 }
 
 impl Outcomes {

@@ -166,6 +166,7 @@ impl Leader {
             trusts_validations: is_proven
                 && !self.clock.is_change_pending
                 && consensus.applied().map.extension.has_stable_prefix,
+            cluster_version: consensus.applied().map.cluster_version(),
         };
         if !conditions.trusts_validations {
             context.count_event("sequencer_unproven_validations");

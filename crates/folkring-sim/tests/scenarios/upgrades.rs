@@ -1,10 +1,18 @@
 //! Clusters whose machines run two builds: rolling forward and back, and `finalize-upgrade` with its races.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use folkring_gateway::{ReadError, ReadRequest};
-use folkring_sim::{CrashKind, Envelope, MILLISECOND, SECOND, SimulationConfig, create_machine_address};
+use folkring_sim::{
+    CrashKind, Envelope, MILLISECOND, MessageFate, SECOND, SimulationConfig, create_machine_address,
+};
 use folkring_wire::admin::AdminCommand;
 use folkring_wire::codec::{decode_value, encode_value};
+use folkring_wire::order::Order;
 use folkring_wire::status::{NodeHealth, NodeStatus};
+use folkring_wire::stream::PublisherMessage;
 use folkring_wire::version::{ClusterVersion, SUPPORTED_VERSIONS, VersionRange};
 use folkring_wire::{MachineId, Message, Role};
 
@@ -252,5 +260,34 @@ fn reports_and_messages_between_replicas_that_do_not_decode_stop_no_node() {
             fixture.run_for(MILLISECOND);
         }
         fixture.assert_loop_cleared_once();
+    });
+}
+
+/// A log server may build an entry long after a finalization, or before its own map has that.
+#[test]
+fn each_order_states_the_cluster_version_by_which_the_leader_decided() {
+    force_wide_layout(|| {
+        run_on_old_build(|fixture| {
+            let list_ordered_versions = |fixture: &mut Fixture| {
+                let versions = Rc::new(RefCell::new(BTreeSet::new()));
+                let recorded = versions.clone();
+                fixture.cluster.network.set_filter(move |envelope| {
+                    if let Message::FromPublisher(PublisherMessage::Tail { batches, .. }) = &envelope.message
+                    {
+                        let orders = batches.iter().filter_map(|batch| Order::decode(&batch.transactions));
+                        let bodies = orders.flat_map(|order| order.bodies);
+                        recorded.borrow_mut().extend(bodies.map(|body| body.outcomes.cluster_version));
+                    }
+                    MessageFate::Deliver
+                });
+                fixture.run_workload(50, MILLISECOND);
+                Vec::from_iter(versions.take())
+            };
+            roll_machines(fixture, &list_machines(fixture), NEW_BUILD);
+            assert_eq!(list_ordered_versions(fixture), [OLD_VERSION]);
+            request_finalization(fixture, NEW_VERSION).unwrap();
+            wait_for_outcome(fixture);
+            assert_eq!(list_ordered_versions(fixture), [NEW_VERSION]);
+        })
     });
 }

@@ -185,12 +185,12 @@ fn clears_over_tls_and_replaces_a_disk_and_a_host() {
 }
 
 #[test]
-fn restart_prints_the_upgrade_steps_if_no_sequencer_answers() {
+fn restart_changes_nothing_if_no_sequencer_answers() {
     let hosts = Hosts::create();
     assert_command_fails(
         &hosts.directory,
         "cluster restart --timeout 1s",
-        "stop `folkring machine` on every host",
+        "no sequencer answers, and nothing was changed",
     );
 }
 
