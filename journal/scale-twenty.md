@@ -76,6 +76,7 @@ A small server pays much more per packet than loopback does, so **we expect the 
 | Five storage relays per zone between the stripes and the machine logs | A log server sends 12 parts per tick instead of 26, and about 7 stripes suffice. | Each relay moves 41 MB/s. The leader then gets 15 reports per tick, or they take a second level, so a write has two more hops. It would matter from about scale 25 on, which the leader does not reach. |
 | A partition remembers the loops that it has just validated, so that a proxy defers another proxy's rival. | Of 48,000 candidates per unit of scale, 14,000 lose. About 6,000 would not be sent, which is 6% of the leader's machine. | Each of the two copies sees only half of the proxies, and a local cluster has too few proxies to measure it. It changes the lookups' format. |
 | The followers as collectors | 3 reports per tick instead of 6, on connections that exist | A follower would get 19 more messages per tick, and every commit waits for followers. |
+| Only a log server with reports probes the leader. | Up to 220 of the leader's 1,994 messages/s | We built it. Three overload scenarios on wide layouts then failed, and we did not find out whether the change or the shifted random stream was the cause. |
 | Fewer probes of the stripes | About 5% of a log server's machine at scale 20 | They detect a steady delay. |
 
 ## The base load on 1,000 servers

@@ -46,6 +46,19 @@ fn traffic_is_bounded_on_a_thousand_machines() {
     run_with_failures(BudgetRun::build_config(1_000), 0.1);
 }
 
+/// The leader is the one role that further machines do not relieve. The load changes the size of its messages, not their number.
+#[test]
+fn leader_of_the_layout_for_scale_twenty_has_at_most_52_messages_per_tick() {
+    let mut config = BudgetRun::build_planned_config(500, 20);
+    config.settings.batch_interval_us = 25_000;
+    let mut run = BudgetRun::from_simulation(Simulation::new(config), 0.25);
+    run.id_miss_share = 0.017;
+    run.measure_traffic(200 * MILLISECOND);
+    let report = run.measure_traffic(500 * MILLISECOND);
+    verify_report(&report);
+    assert!(report.loads["leader"].messages_per_second <= 52 * 40, "{report}");
+}
+
 #[test]
 fn traffic_is_bounded_when_a_zone_loses_its_top_relay_and_a_third_of_its_storage() {
     let mut run = BudgetRun::new(1_000, 1.0);
