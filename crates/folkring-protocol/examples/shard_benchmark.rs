@@ -191,6 +191,11 @@ fn measure_reads(driver: &mut Driver, generator: &mut Generator) {
             revision,
             query: ShardQuery::Scan(scan),
         });
+        // A bulk read waits for the background budget.
+        while driver.last_reply.is_none() {
+            driver.node.set_time(Instant(driver.node.context.now.0 + 1_000), generator.log_time);
+            driver.run_until_idle();
+        }
         let Some(ShardReply::Scan { next_cursor, .. }) = driver.last_reply.take() else {
             panic!("expected a page")
         };
