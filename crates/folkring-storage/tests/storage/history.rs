@@ -293,3 +293,32 @@ fn eviction_leaves_the_buffered_runs_that_a_sealed_manifest_waits_for() {
     assert!(!manifest.has_buffered_runs());
     assert!(store.evict_oldest_run(1).is_some());
 }
+
+/// Each text exceeds a chunk of the memtable, and does not compress. Each run takes several writes.
+#[test]
+fn large_entries_are_spilled_before_they_take_more_memory_than_usual_ones() {
+    let (_, file_system, mut random) = create_disk(1);
+    let options = HistoryOptions::with_memtable_bytes(1 << 20);
+    let mut store = HistoryStore::open(&file_system, &HistoryManifest::default(), options).unwrap();
+    let mut expected = Entries::new();
+    let mut job = loop {
+        while !store.needs_flush() {
+            let text = Vec::from_iter((0..40_001).map(|_| random.random::<u8>()));
+            let entry =
+                HistoryEntry { text: &text, ..build_entry(HistoryKey::new(1, 0, random.random(), 0)) };
+            store.insert(&entry);
+            assert_eq!(store.find_recent_entry(entry.key), Some(entry));
+            expected.push((entry.key, entry.into()));
+        }
+        store.buffer_memtables(0).unwrap();
+        if let Some(job) = store.begin_spill(0, u64::MAX) {
+            break job;
+        }
+    };
+    assert!(store.get_buffered_bytes() < 3 << 20, "{} bytes are buffered", store.get_buffered_bytes());
+    job.run_all_steps(|_| true).unwrap();
+    store.finish_job(job);
+    for (key, entry) in expected {
+        assert_eq!(store.create_view().read_entry(key).unwrap(), Some(entry));
+    }
+}
