@@ -57,3 +57,23 @@ Reaching 90 ns needs a decoder that reads only what the cache stores, and a path
 - **That the index could be five sixths full.** Overflowed entries never move back, so a post's search for its own id ran along long chains. Posts no longer search, and the limit is three quarters.
 - **That the index may take whatever the rows have left.** Its last growth then left the rows too little, and 380,000 of 62 million offers were evicted in the runs above. It now takes only its share, and none is.
 - **That handing the prefetched row to the update would pay.** It cut the index's own instructions from 140 to 82, but the total only from 841 to 827. It stays for lookups.
+
+## A decoder for the cache, and posts that are written at once
+
+Both steps that the section above asks for were built. A `ChangeVisitor` has one inlined path per kind of transaction, and builds no `Transaction`. A post goes from the log's bytes to its row, and only its index
+entry waits for the group. Tags are compared with one vector instruction. **The aim of 90 ns is still missed.**
+
+| | Before | After |
+|---|---|---|
+| Instructions per change, by Callgrind at scale 1 | 843 | 658 |
+| Mispredicted branches | 2.4 | 1.9 |
+| ns at scale 10; at scale 1, on a machine of its own | 157; 129, above | 126; 100, one run beside three other benchmarks |
+| ns at scale 10, both at once on a loaded host | 201, 165, 130, 99, 86, 147, 183, 195, 277, 328, 229 | 183, 168, 113, 117, 134, 101, 151, 178, 281, 297, 183 |
+| The same, sharing one core | 221, 255, 242 | 226, 247, 232 |
+
+Only the counts are reliable. The third row compares different days, and on a loaded host one build varies by more than a factor of two.
+
+Two thirds of the remaining samples are on prefetches and on the first access to a row. A change needs 2.6 random lines, and a prefetch does not retire before its address is translated, so that time does not overlap with the
+instructions. The prototype needed fewer lines, because it had no hash index. Reaching 90 ns on a busy host needs such a layout, whose costs are under "Options", rather than fewer instructions.
+
+These showed no gain that the noise did not hide, and were dropped: groups of 64, AVX2 and BMI2 for the whole path, prefetching free rows in groups, and again prefetching a bucket while decoding.
