@@ -91,4 +91,36 @@ The load ended after 120 s, so the last three waves of the first run were idle.
 
 A local run with 300 fleets at scale 0.05 showed latencies of 500 ms during the restart. That was the generator, whose one client thread was 80% busy before 300 clients reconnected. With 30 fleets the worst second's p99 was 51 ms.
 
-Two more questions remain for a second cluster: how many of those map changes and gaps also occur without a restart, and how long a wave takes with the 20 million offers that one cache holds at scale 10.
+## The second runs
+
+Two questions remained: how many of those map changes and gaps also occur without a restart, and how long a wave takes with the 20 million offers that one cache holds at scale 10.
+These are single runs of eaaeedb3 on another cluster of the same size, with two stripes and the rates of scale 1. That commit also has paced catch-up and cheaper replicas, so no gain is that of one change.
+The first run had 30 s of load before the restart and 43 s after it. In the second, the load ended before the last three waves.
+
+| | 6 million offers, two partitions | 20 million offers, one partition |
+|---|---|---|
+| Duration | 72 s | 161 s |
+| Each wave (s) | 16, 15, 7, 13, 8, 9 | 13, 62, 56, 11, 7, 8, 1 |
+| Longest gap | 211 ms; three above 100 | 56 ms |
+| Failed attempts, all of which were repeated | 61 `OVERLOADED`, 13 `UNAVAILABLE`, 12 timeouts | 3 `UNAVAILABLE` |
+| Violations | 0 | 0 |
+| Map changes during the restart; outside it | 0; 7 | 3; 2 |
+
+- The controller moved no more during a restart than without one. Its changes are its usual response to slow machines.
+- **The wide layout missed the target of 100 ms in two of three runs.** None of the long gaps occurred in the 73 s without a restart. Two adjacent ones, with all 61 overload refusals, came 4.6 s after a wave had stopped. Requests then spent
+  255 ms in `validation` or `durability`, while one copy of a partition and one replica of two shards were down. That fits a stall of a remaining machine, but the logs do not prove it. The third gap, of 112 ms, began with a wave's stop,
+  which took a follower, two log servers, two caches and a proxy. It is the only evidence so far for a `Leaving` message, and would be the case to try it on.
+- All 12 timeouts were on one generator, whose p99 send delay was 146 ms. In the same wave six gateways waited for connections until their deadline, probably for that generator's.
+- A cache copies about 340,000 offers per second. That is the limit of a wave at any larger scale, and more pages in flight are the next step.
+
+## The time for 1,000 machines
+
+This is the wave count times the measured waves. No cluster of that size was restarted.
+
+| Planned scale | Waves | Estimate |
+|---|---|---|
+| 1, inline | Six, each with a proxy's cache | 6 x 25 s = 150 s |
+| 10 to 30, wide | Nine, of which three have caches of about 20 million offers | 3 x 62 s + 6 x 13 s = 264 s |
+
+The second row is optimistic, because its waves were measured at the rates of scale 1, and copying a cache yields to the load. Its replicas also hold more offers. The command's own poll of every node was not measured
+above 100 machines. If the five minutes are missed, the next waves of a zone could start while its caches still fill.
