@@ -37,6 +37,9 @@ const MAX_LATENCY_RISE: Duration = Duration::from_millis(40);
 const RISING_SAMPLE_COUNT: usize = 6;
 /// A time without any result counts as a stall from this length on.
 const MIN_STALL_DURATION: Duration = Duration::from_millis(150);
+/// A backlog is a queue after all if, over this time, its results have less than this share of the ordinary throughput.
+const BACKLOG_TRIAL_DURATION: Duration = Duration::from_millis(400);
+const MIN_BACKLOG_RATE_FACTOR: f64 = 0.5;
 /// The rate that leases guarantee, in units of the mean throughput: with spare credits, and without them at a load of 100%.
 pub(crate) const SPARE_RATE_FACTOR: f64 = 2.0;
 const LIMITED_RATE_FACTOR: f64 = 0.75;
@@ -96,8 +99,8 @@ pub struct CreditController {
     limited_times: Option<(Instant, Instant)>,
     /// The latency is above the target because of a queue. Leases then guarantee no rate.
     is_congested: bool,
-    /// Until this time, the backlog of an election or a stall can explain a high latency.
-    backlog_until: Instant,
+    /// The first result after a recent election or stall, whose backlog can explain a high latency.
+    backlog_start: Option<Instant>,
     /// When the last congestion began, and the throughput then, or the inherited limit. It shows a loss of capacity a second
     /// before the load does.
     last_congestion: Option<(Instant, f64)>,
@@ -124,7 +127,7 @@ impl CreditController {
             estimate: Estimate::default(),
             limited_times: None,
             is_congested: false,
-            backlog_until: now,
+            backlog_start: None,
             last_congestion: None,
             excess_since: None,
             base_latency_limit: None,
@@ -208,7 +211,7 @@ impl CreditController {
         let Demand { completed_weight, latency_sum_us, .. } = self.divider.take_demand(now);
         let latency = Duration::from_micros(latency_sum_us / completed_weight);
         if self.inherited_baseline.take().is_some() || now >= self.sample_start + MIN_STALL_DURATION {
-            self.backlog_until = now + HISTORY_DURATION;
+            self.backlog_start.get_or_insert(now);
         }
         self.samples.retain(|sample| now < sample.start + HISTORY_DURATION);
         self.samples.push_back(Sample {
@@ -244,7 +247,13 @@ impl CreditController {
             })
             .count();
         // The backlog of a stall has the latency of a queue, but drains unless the capacity is gone.
-        let is_backlog = now < self.backlog_until
+        self.backlog_start.take_if(|start| now >= *start + HISTORY_DURATION);
+        let is_draining = |start| {
+            now < start + BACKLOG_TRIAL_DURATION
+                || self.measure_results(BACKLOG_TRIAL_DURATION).0
+                    >= MIN_BACKLOG_RATE_FACTOR * self.ordinary_weight_per_s
+        };
+        let is_backlog = self.backlog_start.is_some_and(is_draining)
             && load_percent < SATURATED_LOAD_PERCENT
             && self.last_congestion.is_none();
         let previous_latency = self.samples.iter().rev().nth(1).map(|sample| sample.latency);
@@ -341,7 +350,7 @@ impl CreditController {
             baseline: Baseline {
                 max_weight_per_s: (self.last_congestion.map(|(_, rate)| rate))
                     .or((load_percent >= SATURATED_LOAD_PERCENT && limited_duration.is_some())
-                        .then_some(leased_weight_per_s))
+                        .then_some(LIMITED_RATE_FACTOR * mean_weight_per_s / load))
                     .map(|rate| rate as u64),
                 weight_per_s: mean_weight_per_s as u64,
                 latency_us: base_latency.as_micros() as u64,
