@@ -82,3 +82,25 @@ A queue caused an election or a handover. The successor had a follower's load, d
 
 - **One needless takeover did not double the timeout,** because its backoff fell below one period at once. It now does for 10 s. When all machines lose 30% of their time, 4 of 8 seeds changed the leader twice in 10 s before this, where the scenario allows once. Three of those involve a handover, which this does not change.
 - **A proxy leaves a slow carrier at once.** It used to leave with a probability of a third per comparison, which protects a standby from load. A stripe's other servers store every body anyway.
+
+## The leader's loss at scale 10
+
+On 200 servers, with the changes above, each loss of the wide leader still cost a gap of 293 to 632 ms and 0.4 to 2.7 million refusals. That run had no credit log.
+
+- **Each new leader was deposed in turn,** up to four in 1.5 s, because it was silent for 60 to 330 ms soon after its election. Those takeovers counted as needless, so the next real failure, 30 s later, met a timeout of 320 ms. The rounding
+  above had made that worse. A new leader now gets the whole election timeout for 0.9 s. A second failure within that time costs 320 ms.
+- **The slow writes then waited 300 ms in `admission` for 1.5 s, while the path behind it took 60.** A long backlog drains slowly, so among its noisy samples some pair above 300 ms does not fall. For 2 s after an election or 150 ms without
+  a result, the latency now shows a congestion only if a role is saturated, if the predecessor had one, or if less than half of the ordinary throughput completes in 400 ms.
+- **A pause of the log counted as a lag of the replicas,** because their last revision was then as old as the pause. A simulated gap read as 520 ms and halved the credits. The lag is now measured on a clock that stops with the log.
+
+| Refusals in four simulated seeds, after a gap of 400 ms with a leader that is 60% busy | |
+|---|---|
+| Before the second change | 78, 51, 21, 3,029 |
+| With it | 0, 0, 0, 433; the last had a second election |
+
+The third change was not measured alone. The allowance for a backlog costs some control of a real loss of capacity: 29 of the 32 runs above stay within their limits. Two have a cancel p99 of about 320 ms. **In one wide run the
+throughput still falls to 295 of 2,200 writes/s,** because the successor's queue outlasts `certify_timeout_ms` and the proxies repeat their batches. Without the test of the throughput it fell to 23.
+
+## Question for a second cluster
+
+Do the same two runs still have gaps after a return, and refusals?

@@ -60,4 +60,4 @@ The same seven faults ran with `d69c5d98` on a noisier cluster, whose median gen
 | Refusals after a return | 0 to 8 | 0 to 4 in six, and **29,329** |
 
 So refusals remain. The bad loss and the bad return belong to one partition, and the run had nine elections for seven faults. We did not fetch the servers' logs of this run, and do not know the cause.
-The other failed attempts were timeouts, which the earlier clients did not have after a loss. That is not diagnosed either.
+The other failed attempts were timeouts, which the earlier clients did not have after a loss. [A later entry](faults-under-load.md) explains both.

@@ -101,8 +101,7 @@ We found the first three by running the inline scenarios with `FOLKRING_WIDTH=2,
 
 ## Not done
 
-- With stripes forced, two overload scenarios of the inline path still refuse writes while the credits adapt to a path of 150 to 350 ms: a lost zone among machines that all stall, and aggressive
-  retries after a step to a round trip of 100 ms.
-- A log server builds whole entries for a catch-up read, although a replica needs one slice, and that work is not paced as background work. We have not measured a catch-up above scale 1.
+A log server builds whole entries for a catch-up read, although a replica needs one slice. That work [is now paced](faults-under-load.md#a-return-deposed-the-leader), and
+[another page](wide-scenarios.md) has the overload scenarios that fail with stripes.
 
 The number of collectors and the choice of a proxy's stripe [have since changed](scale-twenty.md).

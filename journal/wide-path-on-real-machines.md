@@ -94,7 +94,7 @@ tick on this layout, and the 20 ms of `durability`, in which a machine log waits
 | Log server | 27; 30; 28 | 158; 110; 229 |
 | Cache | 28; 29; 18 | 121; 147; 113 |
 
-No write was refused. The seconds after the last log server's return had a stall-free p99 of up to 1,057 ms and 6,650 failed attempts. We did not separate its refill from the generators' stalls.
+No write was refused. The seconds after the last log server's return had a stall-free p99 of up to 1,057 ms and 6,650 failed attempts. That was [one generator's stall](faults-under-load.md#a-return-deposed-the-leader).
 
 ## Scale 1 before and after
 
