@@ -94,6 +94,8 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [long-backups](long-backups.md) | Continue a snapshot at a newer revision when its first one expires. |
 | [restore-epochs](restore-epochs.md) | Give each restore its own epoch and a random start, so that two restores share no revision. |
 | [upgrade](upgrade.md) | Restart all machines together for the upgrade from 0.1.0, and keep its client commands working. |
+| [packed-wants](packed-wants.md) | Why wide offers took twice their size, and their encoding in three bit-packed columns |
+| [replica-cpu](replica-cpu.md) | A replica's CPU time by change, what keeps it from halving, and a workload in which 95% of the proposals clear |
 
 ## Operating a cluster
 

@@ -138,3 +138,9 @@ raised the timeout to 320 ms, which the second fault then paid in full.
 
 One cause of that silence is new memory. On these machines, the first write to huge pages took 2.2 to 2.5 ms per MiB. A new leader grew by 43 MB on average, which fits the rings of its window. Followers now grow those rings as the log advances.
 By our estimate that removes only 20 ms from the first long turn, and it has not been measured alone.
+
+## Questions for a fourth cluster
+
+7. Generators with four cores lose far more time than servers with one. If the hypervisor shares a host equally among its machines, then more generators with less work each should not. Do 90 with two cores give a run without a lagging generator?
+8. Does the loss of the leader at scale 10 still cause further takeovers and refusals?
+9. On half of the same servers, does scale 7 meet 125 ms now, and has scale 1 become slower?

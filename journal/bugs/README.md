@@ -12,6 +12,7 @@ The [journal](../README.md) has the design decisions.
 | [fast-gateway-clock](fast-gateway-clock.md) | One gateway's fast clock failed its clients with `UNAUTHENTICATED` |
 | [fetch-backoff-after-a-lost-body](fetch-backoff-after-a-lost-body.md) | Gateways waited for an old fetch after the log's recovery |
 | [gateway-without-proxies](gateway-without-proxies.md) | A gateway that reached no proxy counted as healthy |
+| [recovery-after-a-silence](recovery-after-a-silence.md) | A recovery on a slow link counted running sequencers as stopped |
 | [silent-name-server](silent-name-server.md) | A silent name server kept nodes and commands from connecting |
 | [stacked-backup-mounts](stacked-backup-mounts.md) | A follower ignored an archive that was mounted over a mount point |
 | [stale-book](stale-book.md) | A stale book answered without notice |
