@@ -90,7 +90,10 @@ class Upgrade:
         assert "timeline" in report, report
         timeline, origin = report["timeline"], report["measured_from_unix_s"]
         assert origin <= periods[0][1], "the load began after the first step; raise --load-s"
-        assert periods[-1][2] < origin + duration_s, "the load ended before the last step; raise --step-s"
+        durations = ", ".join(f"{step_end - step_start:.0f} s" for _, step_start, step_end in periods)
+        assert periods[-1][2] < origin + duration_s, (
+            f"steps of {durations} outlasted the load; raise --step-s"
+        )
         for title, step_start, step_end in periods:
             seconds = slice(int(step_start - origin), int(step_end - origin) + 2)
             print(

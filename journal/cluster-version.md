@@ -1,0 +1,99 @@
+# The cluster version
+
+## Problem
+
+Every release so far needed all machines to restart together, and none could be rolled back. The handshake required equal wire versions, so a canary could not join. A new binary wrote
+the new storage format at once, and the old one then crashed on those files. Two incompatible builds both called themselves 0.2.0, and a command that met the other one reported an outage.
+
+The older side of a mixed cluster cannot be patched afterwards. So this build had to contain everything that it needs beside a successor that does not exist yet.
+
+## One version for everything
+
+The map has one `cluster_version`, and a build states the range that it supports. The newer build behaves like the older one until the version rises.
+
+| Option | Why not |
+|---|---|
+| A version per connection, negotiated in the handshake | Most bytes are opaque payloads that nodes forward and store, so their writer does not know their last reader. Rules and files need a cluster-wide answer anyway. |
+| Tagged encodings for the map, the status and the handover | They let an old build skip a field, but it then drops that field when it leads and writes the next map. They do nothing for rules or hashes. |
+| A length before each message, so that an unknown one can be skipped | A dropped message looks like loss, and would hide an ungated change behind retries. Failing the link is as safe, and is logged. |
+| Separate versions for the wire, the files and the backups | More combinations, and nobody would finalize them separately. The backup format is now the cluster version plus 4, and the wire and file headers stay at 6 and 5. |
+| Raising the version by itself once all machines are new | The rollback would end with the last restart, before anybody has watched the new release under load. |
+
+A node's map can be ahead of its log position, so three places have a version of their own. A replica keeps that of the last map that it has applied, in its checkpoint and in what it gives to a copy. The
+leader writes the version into each batch's outcomes, so that a log server builds the same transactions from an old entry as its peers did. A backup archive has that of its newest data.
+
+## Finalizing takes two maps
+
+The first design was one command: if every health report shows the new build, log the new version. A report can be four seconds old, though. A machine that was rolled back in that time would be an old build in a finalized cluster. The
+same design has a second gap, because nodes save their map asynchronously: a directory could hold files of the new format before anything in it said so.
+
+So the first map only announces the attempt. Each machine stores a promise in the header of its saved map, which makes the old build refuse the directory, and reports that. The second map raises the version if all have
+promised, and otherwise withdraws the attempt after four health timeouts. A rollback thus either succeeds and fails the finalization, or is refused. `cluster restart` asks the installed binary before it stops anything, so a refused rollback costs no machine.
+
+I first wanted the announcement itself to be the promise, with no header. But an old build that is still running saves that map too. After its next restart it would refuse its own directory, and never learn of the withdrawal. Only a build that supports the new version may therefore promise.
+
+The price: a machine that promises and then stops must run the new build once more, even if the attempt was withdrawn. The leader first checks the reports, so that an attempt which is bound to fail takes no promises.
+
+## What else the older side needed
+
+| Case | Behaviour |
+|---|---|
+| An old binary on an empty or old disk, with an old bundle | No file can tell it. Each hello states the sender's cluster version, and a node that lacks it exits and ends its supervisor. The transport also closes such connections before it flushes the first message of a new version. |
+| A setting or a field of the newer release in the bundle | Both used to be fatal, which would have blocked a rollback. They are now ignored, kept on a rewrite, and reported. Token claims stay strict, because a claim can restrict. |
+| A newer `backup` | A request states the newest format that its sender reads, and the gateway answers in the cluster's. A follower that sees the version rise reopens the archive and raises it first. |
+| A restore | It gets the archive's version rather than the binary's, so either release can run the result. |
+| An older command with newer machines | It must not finalize, because it would lock itself out. The leader refuses that. |
+| `accept-surviving-disks` during an attempt | The recovery takes the newest map of any machine, with the attempt in it, and the next leader ends the attempt. |
+| Release 0.2.0 on the hosts | Its nodes close the connection after the hello. Two such closes and no answer identify it, where a stopped cluster refuses the connection. |
+
+Not done: the hand-written decoders of requests, candidates, keys and transactions still panic on bad bytes. Release builds abort on a panic, and a role's state could not be trusted after an unwind. Making those decoders fallible would touch every hot path, and a replica cannot
+skip a committed entry anyway. The handshake keeps unknown formats away from them. Frames, envelopes, health reports, handovers and the messages between replicas fail softly.
+
+## Making an ungated change fail
+
+`Since<N>` is a field without bytes that only `ClusterVersion::since` creates. A variant that has one cannot be constructed without a check of the version, so the compiler enforces the gate and a test only has to require the field.
+
+| Check | Options | Choice |
+|---|---|---|
+| Every serde type | `serde-reflection` needs access to each root type and unique names. Many of ours are private, and seven names occur twice. A type that nobody registers would escape. | Parse the sources with `syn`. It finds about 300 definitions, and 23 tuples that are encoded directly. A mere rename also fails, and then needs an edit of the golden file. |
+| Hand-written encodings, results and hashes | Unit tests of each encoder would be tied to APIs that speed work changes daily. | A simulated cluster runs 40 fixed requests, one at a time. The test collects every byte string in its messages, through `ciborium`'s value tree. Two seeds must give the same lines. |
+| Batches with conflicts | Their contents depend on timing. | Record them once, and check what the certifier and the resolver derive from them. |
+
+Frozen wall clocks did not make the script deterministic at first, because the leader extrapolates its followers' clocks. With half of them 3 s behind and half ahead, the median is its own. The log time also follows a step no faster than the elapsed time.
+
+As a trial, I froze the golden files and kept them aside for half an hour, in which others changed the code for speed. They then reported every format change that I knew of: seven changed types, two new variants, the new encoding of outcomes and a new checkpoint record. The rewritten
+decoders of the proxy, the cache, the history and the client changed no line. The trial also flagged the JSON types of the operator's directory, which is now exempt.
+
+Not covered by sample bytes: the framing of write-ahead logs, which the stored clusters cover only for reading, the log objects of a backup, and the rare branches of an encoder that neither the script nor the batches reach.
+
+## Results
+
+The new build is the old one with [the example patch](../experiments/second-build), which gates a message, a record of the machine log and the compared state hash. `tools.check_rolling_upgrade` ran both as release builds, on a local cluster of three machines with
+ten feeds. The 32-core host was shared with compilers and test suites, so the gaps are upper bounds. Each column is one run. A failed attempt is one that the client had to repeat.
+
+| Step | `7a13b732`, scale 0.05, host load 47 | `4d317f8a`, scale 0.15, host load 110 to 215 |
+|---|---|---|
+| Forward | 3.8 s, no gap, 0 failed attempts | 16.0 s, gap 65 ms, 0 |
+| Back | 5.3 s, no gap, 0 | 17.5 s, 29 ms, 414 |
+| Forward, one machine | 1.9 s, no gap, 0 | 6.4 s, 35 ms, 8,465 |
+| Power loss of all machines, mixed | gap 902 ms, 1,950 | 1,104 ms, 12,617 |
+| Forward, the other two | 3.6 s, no gap, 1 | 13.1 s, 102 ms, 2,691 |
+| Finalize | 0.3 s, no gap, 0 | 1.0 s, 28 ms, 0 |
+| Restart at version 2 | 7.0 s, no gap, 897 | 18.5 s, 128 ms, 10 |
+| Failed requests, violations | 0, 0 | 0, 0 |
+| Shortest gap that the run can detect | About 70 ms | 24 ms |
+
+The second run misses the limit of 100 ms twice. I did not separate the host's stalls from the restarts, so that limit is not yet shown, and neither is scale 1. Two more runs, at scale 0.2, ended without a result because their restarts outlasted the load.
+In both complete runs, one `backup --follow` ran throughout. The old build restored its archive in the mixed state, and the new one after the finalization.
+
+The simulator's upgrade scenarios also pass with the patch, where the two versions really differ. Each guard was removed once, and a test failed:
+
+| Removed | Failure |
+|---|---|
+| Waiting for the promises | An old build runs in a finalized cluster. |
+| The check for absent machines | The command is accepted while a spare is down. |
+| The version in the checkpoint, or in a copy | A replica has version 1 after the finalization. |
+| The gates of the patch's hash and record | The schema and both scripts differ for version 1. |
+
+The version in the outcomes first took a byte of its own. That changed no logic, but message sizes affect simulated time, and at different commits it failed four scenarios of the wide path. One had found a real bug, a delayed carrier that was never left. Two overload scenarios
+at a round trip of 60 ms still fall below their rates with that byte. Version 1 now takes no byte, but version 2 takes two, so expect them to need attention then.
