@@ -50,6 +50,41 @@ The allocator's 8 to 11% had the same cause, because blocks were freed by anothe
 
 The generator offers the same load. Its one changed rule is that the 256 parts of an expiring table now rotate in turn, which keeps each entry for the same one to two periods.
 
+## What they gain
+
+`e0fbd5f0` and `d11c66b9` ran alternately on one host, three times each, with `--profile dist`. The later commit also has cheaper proxies and replicas. The first old run
+lost about 2 cores to the hypervisor, and no other more than 0.1.
+
+| | Pool at 935,000/s: old | New | Fleets at scale 5: old | New |
+|---|---|---|---|---|
+| Generator's workers, cores | 5.9, 5.3, 5.8 | 3.6, 3.8, 3.5 | 4.3, 3.9, 3.9 | 3.4, 3.3, 3.3 |
+| Client library | 3.9, 3.2, 3.6 | 2.1, 2.1, 2.1 | 4.1, 4.3, 4.2 | 3.9, 3.9, 4.0 |
+| Gateways' connections | 3.0, 2.8, 2.9 | 2.5, 2.4, 2.5 | 5.3, 5.7, 5.7 | 5.8, 5.6, 5.7 |
+| Gateways' event loops | 2.6, 1.9, 2.4 | 1.3, 1.3, 1.3 | 1.4, 1.3, 1.3 | 1.1, 1.1, 1.1 |
+| All threads | 22.1, 20.8, 22.6 | 16.3, 16.6, 16.3 | 20.7, 21.1, 20.8 | 20.0, 19.5, 19.8 |
+| Servers' CPU s per million | 12.8, 12.7, 13.2 | 11.1, 11.2, 11.1 | 24.2, 25.7, 25.2 | 24.8, 24.6, 24.7 |
+| Cleared p99, ms | 664, 31, 247 | 10, 13, 11 | 43, 26, 18 | 14, 13, 12 |
+
+Each kind of thread shows the changes of its own row in the previous table, except that the workers now also do the client's encoding. We did not separate the changes within one kind,
+apart from the huge pages below. The tick shortens when the event loops have less to do, so part of the saving becomes more messages and lower latency.
+
+## What stands in the way
+
+**Scale 8.** With the small book, the fleets now pass at scale 7 with a p99 of 44 ms, and miss scale 8 with 54 ms. With the full book and four bursts, scale 6 had 69 ms and scale 7 had 242 ms.
+The median second had 18 and 33 ms, so the bursts decide. We did not profile the full book. At scale 7 its replicas took 4.8 cores instead of 2.9, and its generator was late.
+
+At scale 8 with the small book, 23.5 cores are busy on average, and the six reserved ones are half idle. The largest part is now per message, not per request: the connection threads, the
+clients and the generator's feeds take 11.5 cores, 45% of them in the kernel, against about 4 for the same requests through the pool. That is 332 write streams with a message each way per tick, and about 1 GB/s of feeds.
+The next step would be a tick that also follows the load of the whole machine, because today only the busiest event loop lengthens it.
+
+**Ten times PostgreSQL.** That is at least 1.7 million requests/s on this host. All threads together take 17.5 us per request at 935,000/s, of which the generator and its clients have 6.4, so it would need
+about 30 cores at that cost. Larger batches lower it: the servers took 8.6 s per million at 1.25 million/s, where the p99 was 88 ms. We did not profile that run.
+
+**Six CPU seconds per million.** Of 11.1 at 935,000/s, the replicas have 3.9, the connection threads 2.7, the event loops 1.4, the proxies 1.3 and the two logs 1.7.
+
+The previous comparison, at `821e3bb` on another host, had 1,053,000 requests/s with a p99 of 49 ms for Folkring, 212,000 for PostgreSQL, and at least 88,000 and 53,000 for Redis and etcd. So the ratio's
+rise from 5.0 to 6.1 comes from PostgreSQL's lower rate here. Folkring's own gain shows as the p99 of 16 ms at the same rate, on a host where the old commit failed at 935,000/s.
+
 ## What was tried and rejected
 
 Fleets at scale 8 on one host, after the first five changes. "Stolen" is the mean number of cores that the hypervisor withheld.
@@ -65,7 +100,7 @@ Fleets at scale 8 on one host, after the first five changes. "Stolen" is the mea
 | The kept threads, no node pinned, and no real-time workers | 0.1 | 6.3 | 22, 169 | 50 |
 
 - **A runtime per thread** was our main guess for the cost of a message, because a connection's state then stays in one core's cache. It saves 5 to 8% of those
-  threads' time, no more than fewer threads do, and doubles the mean of `client_network`: a thread that waits for a core holds up all its connections.
+  threads' time, no more than fewer threads do, and beside real-time workers it doubles the mean of `client_network`: a thread that waits for a core holds up all its connections.
 - **Rejecting stale proposals on the connection threads** was not built. The filter, its lease, the quotas and the market controls would have to be shared between threads, on
   a path that the simulator does not drive. The event loop now does little more for such a proposal than the lookups, which would only move.
 - **Huge pages for the servers' allocator** saved 2% of their time with the pool (12.1 to 11.8 s per million), for 8% more memory. They stay off. For the
