@@ -45,7 +45,7 @@ class Environment:
         """Returns its name and its IP address, which no earlier pod had."""
         self.address_count += 1
         index, bridge = self.address_count, self.bridge_namespace
-        name, address = f"{bridge}-{index}", f"10.77.0.{index}"
+        name, address = f"{bridge}-{index}", f"192.0.2.{index}"
         run_ip(f"netns add {name}")
         run_ip(f"-n {bridge} link add pod{index} up master pods type veth peer name eth0 netns {name}")
         run_ip(f"-n {name} address add {address}/24 dev eth0")

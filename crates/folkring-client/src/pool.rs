@@ -435,6 +435,9 @@ impl GatewayPool {
     /// A linearizable read also fails on a gateway that responds but is cut off from the cluster. The
     /// probe's connection closes afterwards, which keeps the connection count bounded.
     pub async fn probe_gateway(&self, gateway: Arc<Gateway>) {
+        if gateway.is_balancer() {
+            return gateway.is_healthy.store(true, Ordering::Relaxed);
+        }
         let Ok(mut stub) = self.connector.create_stub(&gateway.endpoint) else { return };
         let call = stub.get_offers(v1::GetOffersRequest::default());
         let result = await_response(Duration::from_micros(self.policy.attempt_timeout_us), call).await;

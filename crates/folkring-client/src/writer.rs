@@ -35,6 +35,8 @@ const MESSAGE_BYTES: usize = 32 << 10;
 /// Replaces that size for repeated writes, and while results take longer than `SLOW_RESULT_US`.
 const SLOW_MESSAGE_BYTES: usize = 4 << 10;
 const SLOW_RESULT_US: u64 = 1_000_000;
+/// nginx answers each message with a window update, also if the gateway hangs. A packet of a large result exceeds this.
+const BALANCER_CONTROL_BYTES: usize = 400;
 const USUAL_WRITE_BYTES: usize = 144;
 /// The cache misses of the lookups for this many results overlap.
 const PREFETCHED_WRITE_COUNT: usize = 16;
@@ -87,6 +89,8 @@ struct Writer {
     /// Whether the latest finished write took longer than `SLOW_RESULT_US`.
     has_slow_results: bool,
     last_verdict_us: u64,
+    /// Streams to a balancer that were closed for their silence since the last verdict.
+    silent_stream_count: u32,
 }
 
 /// The task ends when every sender is dropped and every write has its result.
@@ -117,6 +121,7 @@ pub(crate) fn spawn_writer(
         subject: Arc::default(),
         has_slow_results: false,
         last_verdict_us: 0,
+        silent_stream_count: 0,
     };
     tokio::spawn(writer.run(submissions, timer));
     Ok(sender)
@@ -299,7 +304,7 @@ impl Writer {
             return;
         };
         if !matches!(failure, Some(AttemptFailure::Refused | AttemptFailure::Unknown)) {
-            self.last_verdict_us = now_us;
+            (self.last_verdict_us, self.silent_stream_count) = (now_us, 0);
         } else if self.last_verdict_us <= started_us {
             self.pool.write_outage_us.store(now_us, Relaxed);
         }
@@ -345,7 +350,8 @@ impl Writer {
             self.scheduler.selector.set_zones(self.pool.get_zones());
         }
         for (gateway, stream) in &mut self.streams {
-            if stream.progress.poll_growth() {
+            let control_bytes = if gateway.is_balancer() { BALANCER_CONTROL_BYTES } else { 0 };
+            if stream.progress.poll_added_bytes() > control_bytes {
                 self.scheduler.handle_partial_result(gateway.index, now_us);
                 stream.unanswered_probe_us = None;
             }
@@ -379,13 +385,15 @@ impl Writer {
     }
 
     /// A balancer answers the connection's pings itself, also if the gateway behind it hangs. A new stream gets another one.
+    /// The timeout doubles, because the cause may instead be a balancer that is overloaded with handshakes.
     fn close_silent_balancer_stream(&mut self, now_us: u64) {
-        let timeout_us = self.pool.policy.attempt_timeout_us;
+        let timeout_us = self.pool.policy.attempt_timeout_us << self.silent_stream_count.min(3);
         let silent_stream = self.streams.iter().find(|(gateway, stream)| {
             stream.unanswered_probe_us.is_some_and(|sent_us| now_us > sent_us + timeout_us)
                 && gateway.is_balancer()
         });
         if let Some((gateway, _)) = silent_stream {
+            self.silent_stream_count = self.silent_stream_count.saturating_add(1);
             let message = format!("no response to a probe within {:.1?}", Duration::from_micros(timeout_us));
             self.handle_event(
                 &gateway.clone(),

@@ -20,7 +20,15 @@ impl MessageProgress {
 
     /// Returns whether a message that was incomplete at the previous call has grown since.
     pub fn poll_growth(&mut self) -> bool {
+        self.poll_added_bytes() > 0
+    }
+
+    /// Like [`Self::poll_growth`], with the number of bytes.
+    pub fn poll_added_bytes(&mut self) -> usize {
         let byte_count = self.byte_count.load(Relaxed);
-        (1..byte_count).contains(&std::mem::replace(&mut self.polled_byte_count, byte_count))
+        match std::mem::replace(&mut self.polled_byte_count, byte_count) {
+            0 => 0,
+            previous_count => byte_count.saturating_sub(previous_count),
+        }
     }
 }

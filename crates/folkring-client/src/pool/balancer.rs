@@ -2,7 +2,8 @@
 //!
 //! The pool lists that endpoint several times, and each entry has connections of its own. So the standby for writes, the
 //! second stream of a feed and the parts of a download work as they do with several gateways, and a failover is a new
-//! connection. See `journal/load-balancers.md`.
+//! connection. An entry gets no ping or probe: those would reach some other gateway, and their handshakes can overload
+//! the balancer. See `journal/load-balancers.md`.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -31,6 +31,9 @@ pub(super) type Ping = (Instant, Shared<BoxFuture<'static, bool>>);
 impl GatewayPool {
     /// Yields whether `gateway` answers. If not, it becomes unhealthy, also if the caller has dropped the result.
     fn ping_gateway(&self, gateway: &Arc<Gateway>) -> Shared<BoxFuture<'static, bool>> {
+        if gateway.is_balancer() {
+            return std::future::ready(true).boxed().shared();
+        }
         let start_ping = || {
             // On a shared connection, the response could wait behind a large one.
             let (stub, gateway) = (self.connector.create_stub(&gateway.endpoint), gateway.clone());

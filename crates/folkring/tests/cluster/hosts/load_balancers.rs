@@ -96,7 +96,7 @@ fn count_connected_gateways(hosts: &Hosts, pid: u32) -> usize {
 fn build_curl_command(hosts: &Hosts, url: &str) -> Command {
     let token = hosts.directory.read_admin_access().unwrap().token;
     let mut command = Command::new("curl");
-    command.args(["--silent", "--fail", "--no-buffer", "--noproxy", "*", "--max-time", "10", url]);
+    command.args(["--silent", "--fail", "--no-buffer", "--noproxy", "*", "--max-time", "4", url]);
     command.args(["--oauth2-bearer", &token, "--cacert"]).arg(hosts.directory.ca_certificate_file());
     command
 }
@@ -222,9 +222,12 @@ fn check_clients_while_gateways_fail(program: &str) {
             hosts.build_machine_command(index).arg("--check-ready").output().unwrap().status.success()
         });
     }
-    signal_gateway(&hosts, 0, Signal::STOP);
-    check_clients(&hosts);
-    signal_gateway(&hosts, 0, Signal::CONT);
+    // One of these has the workload's open write stream.
+    for index in 0..3 {
+        signal_gateway(&hosts, index, Signal::STOP);
+        check_clients(&hosts);
+        signal_gateway(&hosts, index, Signal::CONT);
+    }
     workload.verify_results();
 
     let mut expected = EventReader::new(address);
