@@ -101,6 +101,35 @@ On 200 servers, with the changes above, each loss of the wide leader still cost 
 The third change was not measured alone. The allowance for a backlog costs some control of a real loss of capacity: 29 of the 32 runs above stay within their limits. Two have a cancel p99 of about 320 ms. **In one wide run the
 throughput still falls to 295 of 2,200 writes/s,** because the successor's queue outlasts `certify_timeout_ms` and the proxies repeat their batches. Without the test of the throughput it fell to 23.
 
-## Question for a second cluster
+## The same two runs again
 
-Do the same two runs still have gaps after a return, and refusals?
+The build was `f46c4fbc` with the same log lines, so it lacks the test of a backlog's throughput and has other changes of the write path. **Its hosts were quieter:** the median generator lost 2 to 4% of its time instead of 12%.
+So these single runs do not compare builds alone. None of the four had a violation or an unverified event.
+
+| | First cluster | Second cluster |
+|---|---|---|
+| **Inline, seven losses of the leader's domain.** The median second's stall-free p99 in ms | 109 | 55 |
+| Elections | 11 | 7 |
+| Gap after a loss | 49 to 199 | 52 to 68, and 134 |
+| Its worst second's stall-free p99 | 156 to 239, and 606 | 93 to 299, and **1,630** |
+| Refusals after a loss | 0 in six, and 1,184 | 0 in five, 15 and **23,593** |
+| Gap after a return | 54 to 264 | 13 to 59 |
+| Its worst second's stall-free p99 | 130 to 408 | 51 to 132 |
+| Refusals after a return | 0 in four, and up to 147 | 0 in six, and 27 |
+| **Wide, at scale 5.** The median second's stall-free p99 | 171 | 104 |
+| A log server, cache, storage machine or proxy returns: gap; worst p99; refusals | 22 to 47; 162 to 717; 0 | 18 to 32; 110 to 150; 0 |
+| Two losses of the leader's domain: gap; refusals | 239, 254; 1,735, 32,788 | 126, 141; 2,089, 14,305 |
+| Their returns: refusals | 34,493, 0 | 0, 16,845 |
+| Refusals for lack of credits at the start of the load | At least 13,389 | 11,603 |
+
+No return deposed a leader. In the second cluster's measured periods no gateway refused a write for lack of credits, and the wide leader saw no congestion at all.
+
+## What remains
+
+- **A write gateway has no reserve for a lost zone.** The remaining refusals came from the intake of a few saturated gateways. In the bad inline loss, the gateways were at 55 to 60% beforehand, with a tick of 4 ms. Half as many
+  clients again took six of them to 75%, at which their hosts withheld another 17 to 22%, and one turn of the event loop took up to 134 ms. The retries then tripled their requests, and 15,276 attempts timed out. The tick reached only 7 ms in 2.5 s.
+  A tick that leaves the gateways a third in reserve, or that lengthens at once when a zone is lost, is the next experiment. In the last wide fault a generator that lost 63% of its time added 940,000 timeouts and their retries, so that fault says little.
+- **The start of a load still refuses writes for 2 s.** The busiest role then reads 79%, and results spend 100 to 330 ms between gateway and proxy. The estimate of the capacity was not the whole cause.
+- **A cache that lost power was still copying its slots 40 s later** at scale 5. When its other copy was lost then, the shards validated 250,000 requests/s.
+- `slow_log_server_is_bypassed` once failed, with ten gateways more than 20 ms behind at the single instant that it samples. All subscribers had left the slow server 2.5 s earlier. With other random streams, 60 such samples had no lagging gateway. We did not find the cause.
+- The loss of the leader at scale 10 has not run with the changes for it.
