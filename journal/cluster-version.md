@@ -62,7 +62,7 @@ skip a committed entry anyway. The handshake keeps unknown formats away from the
 Frozen wall clocks did not make the script deterministic at first, because the leader extrapolates its followers' clocks. With half of them 3 s behind and half ahead, the median is its own. The log time also follows a step no faster than the elapsed time.
 
 As a trial, I froze the golden files and kept them aside for half an hour, in which others changed the code for speed. They then reported every format change that I knew of: seven changed types, two new variants, the new encoding of outcomes and a new checkpoint record. The rewritten
-decoders of the proxy, the cache, the history and the client changed no line. The trial also flagged the JSON types of the operator's directory, which is now exempt.
+decoders of the proxy, the cache and the history changed no line. The trial also flagged the JSON types of the operator's directory, which is now exempt.
 
 Not covered by sample bytes: the framing of write-ahead logs, which the stored clusters cover only for reading, the log objects of a backup, and the rare branches of an encoder that neither the script nor the batches reach.
 
@@ -84,9 +84,10 @@ ten feeds. The 32-core host was shared with compilers and test suites, so the ga
 | Shortest gap that the run can detect | About 70 ms | 24 ms |
 
 The second run misses the limit of 100 ms twice. I did not separate the host's stalls from the restarts, so that limit is not yet shown, and neither is scale 1. Two more runs, at scale 0.2, ended without a result because their restarts outlasted the load.
-In both complete runs, one `backup --follow` ran throughout. The old build restored its archive in the mixed state, and the new one after the finalization.
+A run of `4d317f8a` on five machines with two stripes and two cache partitions, at scale 0.03, had no violation and no failed request. Outside the power loss it had no failed attempt, and no gap above the 112 ms that it can detect.
+In all three complete runs, one `backup --follow` ran throughout. The old build restored its archive in the mixed state, and the new one after the finalization.
 
-The simulator's upgrade scenarios also pass with the patch, where the two versions really differ. Each guard was removed once, and a test failed:
+The simulator's upgrade scenarios also pass with the patch, where the two versions really differ. I removed these guards in turn, and a test failed each time:
 
 | Removed | Failure |
 |---|---|
