@@ -30,4 +30,5 @@ The machines first listened on the port of their first node. Commands take two n
 One StatefulSet for each zone would fix the failure domains in the manifest, but Kubernetes updates StatefulSets concurrently, and a disruption budget does not limit updates. So there is one, and the operator reads the
 zones from the scheduled pods. A Service with a virtual address would also select machines without a gateway, so clients start from the headless one.
 
-No container engine was available. `tools/kubernetes_check` runs the files' commands with bubblewrap, in 15 to 35 s.
+No container engine was available. `tools/kubernetes_check` runs the files' commands with bubblewrap, in under a minute. A real API server, scheduler and controller manager of
+Kubernetes 1.34, with seven nodes that existed only as objects, placed three pods and then six evenly in three zones, and refused a second eviction.

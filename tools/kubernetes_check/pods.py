@@ -198,6 +198,9 @@ class Pod:
             timeout=timeout_s,
         )
 
+    def has_awaited_bootstrap(self) -> bool:
+        return "cluster bootstrap" in self.log_file.read_text()
+
     def is_ready(self) -> bool:
         """Runs the readiness probe, after restarting the container if it has exited."""
         assert self.process is not None

@@ -81,8 +81,8 @@ class LifecycleTest(unittest.TestCase):
             f"{arguments} {' '.join(f'{pod.host}/zone-{index}' for index, pod in enumerate(pods))}"
         )
 
-    def publish_bundle(self) -> None:
-        result = self.admin.run_command(["tar", "-cf", "-", "-C", "/var/lib/folkring/cluster", "bundle"])
+    def publish_bundle(self, name: str = "cluster") -> None:
+        result = self.admin.run_command(["tar", "-cf", "-", "-C", f"/var/lib/folkring/{name}", "bundle"])
         with tarfile.open(fileobj=io.BytesIO(result.stdout)) as archive:
             files = {Path(member.name).name: archive.extractfile(member) for member in archive}
             contents = {name: file.read() for name, file in files.items() if file}
@@ -138,7 +138,7 @@ class LifecycleTest(unittest.TestCase):
             pod.log_file.unlink()
         for pod in [self.admin, *self.pods]:
             pod.create()
-        wait_until(lambda: all("cluster bootstrap" in pod.log_file.read_text() for pod in self.pods))
+        wait_until(lambda: all(pod.has_awaited_bootstrap() for pod in self.pods))
         wait_until(lambda: "has started before" in self.admin.log_file.read_text())
         self.assertFalse(any(pod.is_ready() for pod in self.pods))
 
@@ -148,4 +148,27 @@ class LifecycleTest(unittest.TestCase):
             shutil.move(pod.volume_path.with_suffix(".saved"), pod.volume_path)
             pod.create()
         wait_until_ready(self.pods)
+        self.assert_offers_exist()
+
+    def test_restored_pods_have_the_offers_and_accept_the_earlier_token(self) -> None:
+        self.post_offer()
+        wait_until(lambda: "has started." in self.admin.log_file.read_text())
+        self.run_folkring("backup /var/lib/folkring/backup")
+        for pod in self.pods:
+            pod.delete(signal.SIGKILL)
+            pod.delete_volume()
+            pod.log_file.unlink()
+        volume = self.admin.volume_path
+        (volume / "cluster").rename(volume / "lost")
+        restore = "restore /var/lib/folkring/backup --keep-credentials /var/lib/folkring/lost --cores 2"
+        self.run_with_hosts(f"{restore} --directory /var/lib/folkring/restored", self.pods)
+        self.publish_bundle("restored")
+        for pod, source in zip(self.pods, sorted(volume.glob("restored/machine-*")), strict=True):
+            pod.create()
+            wait_until(pod.has_awaited_bootstrap)
+            subprocess.run(["cp", "-aT", source, pod.volume_path / "data"], check=True)
+        (volume / "restored").rename(volume / "cluster")
+        self.assertTrue(self.run_folkring("cluster bootstrap")["bootstrapped"])
+        wait_until_ready(self.pods)
+        shutil.copyfile(volume / "lost/admin.token", volume / "cluster/admin.token")
         self.assert_offers_exist()
