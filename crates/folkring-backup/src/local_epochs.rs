@@ -23,8 +23,13 @@ pub(crate) fn find_record_path(cluster_id: &str) -> Option<PathBuf> {
 
 /// Makes the record at `path` that of `restored_cluster_id` too.
 pub(crate) fn link_record(path: &Path, restored_cluster_id: &str) -> io::Result<()> {
-    std::fs::hard_link(path, path.with_file_name(restored_cluster_id))?;
-    open_parent_directory(path)?.sync_directory()
+    create_durable_link(&open_parent_directory(path)?, path, restored_cluster_id)
+}
+
+/// `directory` is the parent of `path`.
+fn create_durable_link(directory: &impl FileSystem, path: &Path, link_name: &str) -> io::Result<()> {
+    std::fs::hard_link(path, path.with_file_name(link_name))?;
+    directory.sync_directory()
 }
 
 /// Creates the missing directories durably.
@@ -43,7 +48,11 @@ pub(crate) struct LocalEpochs {
 
 impl LocalEpochs {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let directory = open_parent_directory(path)?;
+        Self::open_in_directory(&open_parent_directory(path)?, path)
+    }
+
+    /// `directory` is the parent of `path`.
+    fn open_in_directory(directory: &impl FileSystem, path: &Path) -> io::Result<Self> {
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         directory.sync_directory()?;
         file.lock()?;
@@ -88,7 +97,21 @@ impl LocalEpochs {
 
 #[cfg(test)]
 mod tests {
+    use folkring_storage::MemoryFileSystem;
+
     use super::*;
+
+    /// A failing sync shows in the result that it was called, and the new name shows that it came last.
+    #[test]
+    fn directory_is_synced_after_the_creation_of_a_record_or_link() {
+        let (directory, failing_directory) = (tempfile::tempdir().unwrap(), MemoryFileSystem::new(0));
+        let path = directory.path().join("cluster");
+        failing_directory.crash_after_operations(0);
+        let is_record_synced = LocalEpochs::open_in_directory(&failing_directory, &path).is_err();
+        let is_link_synced = create_durable_link(&failing_directory, &path, "restored").is_err();
+        assert_eq!((is_record_synced, is_link_synced), (true, true));
+        assert!(path.exists() && path.with_file_name("restored").exists());
+    }
 
     #[test]
     fn unused_number_above_the_used_ones_comes_first() {
