@@ -103,6 +103,15 @@ impl Background {
         }
     }
 
+    fn create_pacer(&self, is_overdue: bool, deadline: Option<Instant>) -> ThreadPacer {
+        ThreadPacer {
+            budget: self.thread_budget.clone(),
+            share_factor: self.runtime_thread_count * if is_overdue { OVERDUE_SHARE_FACTOR } else { 1 },
+            charged_cpu_time: Duration::ZERO,
+            deadline,
+        }
+    }
+
     /// Waits until a stream may send `byte_count` bytes that took `encoding_time`, which is `deadline` at the latest.
     pub async fn pace_stream(&self, byte_count: usize, encoding_time: Duration, deadline: Instant) {
         let cpu_time = (encoding_time + CPU_TIME_PER_BYTE * byte_count as u32) / self.runtime_thread_count;
@@ -175,9 +184,12 @@ impl ThreadPacer {
     fn finish_step(&mut self) {
         let cpu_time = read_thread_cpu_time().saturating_sub(self.charged_cpu_time);
         self.charged_cpu_time += cpu_time;
-        std::thread::sleep(
-            self.budget.charge_step(cpu_time / self.share_factor, self.deadline) - Instant::now(),
-        );
+        std::thread::sleep(self.charge_step(cpu_time) - Instant::now());
+    }
+
+    /// Returns the end of the step's pause.
+    fn charge_step(&self, cpu_time: Duration) -> Instant {
+        self.budget.charge_step(cpu_time / self.share_factor, self.deadline)
     }
 }
 
@@ -226,13 +238,7 @@ impl Service {
         let max_age = self.core.view.borrow().settings.revision_retention() / 4;
         let is_overdue =
             matches!(urgency, Urgency::Listing(Some(revision)) if self.feed.find_age(revision) > max_age);
-        let mut pacer = ThreadPacer {
-            budget: self.background.thread_budget.clone(),
-            share_factor: self.background.runtime_thread_count
-                * if is_overdue { OVERDUE_SHARE_FACTOR } else { 1 },
-            charged_cpu_time: Duration::ZERO,
-            deadline,
-        };
+        let mut pacer = self.background.create_pacer(is_overdue, deadline);
         let (sender, receiver) = oneshot::channel();
         let run_thread = move || {
             // On Linux this affects only the calling thread.
@@ -286,6 +292,31 @@ mod tests {
 
     use super::*;
 
+    fn mark_log_busy(shared: &SharedBudget, duration: Duration) {
+        let batch = CommittedBatch {
+            position: Position { revision: Revision(2), ..Default::default() },
+            previous: Position::default(),
+            log_time: 0,
+            transactions: Default::default(),
+            control: None,
+        };
+        shared.budget.lock().observe_batch(shared.read_clock() + duration, &batch);
+    }
+
+    #[test]
+    fn budget_of_responses_grows_with_the_thread_count_and_for_an_overdue_revision() {
+        let hour = Duration::from_secs(3_600);
+        let compute_pause_hours = |(thread_count, is_overdue)| {
+            let (background, _) = Background::new(thread_count);
+            let shared = &background.thread_budget;
+            mark_log_busy(shared, 1_000 * hour);
+            shared.load_percent.store(100, Relaxed);
+            let end_time = background.create_pacer(is_overdue, None).charge_step(32 * hour);
+            (end_time - shared.origin).div_duration_f64(hour).round()
+        };
+        assert_eq!([(1, false), (8, false), (8, true)].map(compute_pause_hours), [320.0, 40.0, 10.0]);
+    }
+
     #[test]
     fn pauses_of_a_page_of_the_log_end_although_the_budget_is_exhausted() {
         let build_fill = |committed_at| {
@@ -308,15 +339,7 @@ mod tests {
 
         // Other work has used the budget of the next hour.
         let (shared, hour) = (Arc::new(SharedBudget::new()), Duration::from_secs(3_600));
-        let position = Position { revision: Revision(2), ..Default::default() };
-        let batch = CommittedBatch {
-            position,
-            previous: Position::default(),
-            log_time: 0,
-            transactions: Default::default(),
-            control: None,
-        };
-        shared.budget.lock().observe_batch(shared.read_clock() + hour, &batch);
+        mark_log_busy(&shared, hour);
         assert!(shared.charge_step(hour, None) > Instant::now() + hour / 2);
         let (sender, receiver) = std::sync::mpsc::channel();
         std::thread::spawn(move || {

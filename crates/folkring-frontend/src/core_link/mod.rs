@@ -187,14 +187,31 @@ mod tests {
         let core = &mut Gateway::new(context);
         let requests = std::iter::repeat_with(|| ReadRequest::Revision).take(2 * MAX_SUBMISSIONS_PER_POLL);
         let mut reads = Vec::from_iter(requests.map(|request| handle.try_read(request).boxed()));
-        let confirmation = handle.try_read(ReadRequest::Revocations);
-        let mut scrape = futures::future::join(confirmation, handle.list_counters()).boxed();
+        let mut calls = [
+            ("revocations", handle.try_read(ReadRequest::Revocations).map(drop).boxed()),
+            ("counters", handle.list_counters().map(drop).boxed()),
+            ("readiness", handle.check_readiness().map(drop).boxed()),
+        ];
+        let mut list_pending_calls = || {
+            let calls = calls.iter_mut();
+            Vec::from_iter(calls.filter_map(|(name, call)| call.now_or_never().is_none().then_some(*name)))
+        };
         assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
-        assert!((&mut scrape).now_or_never().is_none());
+        assert_eq!(list_pending_calls().len(), 3);
 
         front_end.poll_input(&mut std::task::Context::from_waker(std::task::Waker::noop()), core, context);
         front_end.drain_output(core, context);
-        assert!(scrape.now_or_never().is_some());
+        assert_eq!(list_pending_calls(), [""; 0]);
         assert!(reads.pop().unwrap().now_or_never().is_none());
+    }
+
+    /// Unlike the calls above, the core cannot answer it without a sequencer.
+    #[test]
+    fn status_uses_the_urgent_channel() {
+        let (_front_end, handle, _log_events) = create_link(Arc::new(crate::metrics::Metrics::new()));
+        let (urgent_submissions, mut receiver) = mpsc::unbounded_channel();
+        let handle = CoreHandle { urgent_submissions, ..handle };
+        assert!(handle.try_read(ReadRequest::ClusterStatus).now_or_never().is_none());
+        assert!(matches!(receiver.try_recv(), Ok(Submission::Read(ReadRequest::ClusterStatus, _))));
     }
 }
