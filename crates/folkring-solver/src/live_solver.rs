@@ -141,24 +141,29 @@ impl LiveSolver {
 
 #[cfg(test)]
 mod tests {
-    use folkring_book::{Good, MemberId, Offer, Want};
+    use folkring_book::{Good, MemberId, Offer, OfferChange, Want};
     use folkring_client::replica::BookReplica;
 
     use super::*;
     use crate::RoundResult;
 
-    /// Offers 1 to 3 form a loop, and the others none. The order of `offer_ids` determines their indexes.
+    /// Offers 1 to 3 form a loop, and the others none.
+    fn build_offer(offer_id: u64) -> Offer {
+        Offer {
+            offer_id: OfferId(offer_id),
+            member_id: MemberId(offer_id),
+            give_good: Good(offer_id as u32),
+            quantity: 5,
+            wants: [Want { good: Good(offer_id as u32 % 3 + 1), limit_give: 1, limit_receive: 1 }].into(),
+            ..Offer::default()
+        }
+    }
+
+    /// The order of `offer_ids` determines their indexes.
     fn build_snapshot(offer_ids: &[u64]) -> BookUpdate {
         let mut book = BookReplica::default();
         for &offer_id in offer_ids {
-            book.insert_offer(&Offer {
-                offer_id: OfferId(offer_id),
-                member_id: MemberId(offer_id),
-                give_good: Good(offer_id as u32),
-                quantity: 5,
-                wants: [Want { good: Good(offer_id as u32 % 3 + 1), limit_give: 1, limit_receive: 1 }].into(),
-                ..Offer::default()
-            });
+            book.insert_offer(&build_offer(offer_id));
         }
         BookUpdate::Snapshot(book.into())
     }
@@ -182,6 +187,22 @@ mod tests {
         assert_eq!(count_loops(&mut live), 0);
         live.record_outcome([1, 2, 3].map(OfferId).into(), LoopOutcome::Cleared(Revision(0)));
         live.release_offers();
+        assert_eq!(count_loops(&mut live), 1);
+    }
+
+    #[test]
+    fn sweep_covers_the_changes_up_to_the_newest_cleared_loop() {
+        let mut live = LiveSolver::new(Revision(0));
+        live.solver.set_required_revision(Revision(0));
+        live.apply_update(build_snapshot(&[1, 2]));
+        assert_eq!(count_loops(&mut live), 0);
+        let version = Revision(5);
+        live.solver.apply_frame(&[OfferChange::Whole(Offer { version, ..build_offer(3) })], version);
+        assert_eq!(count_loops(&mut live), 0);
+        // Results can arrive in another order than their revisions.
+        for revision in [version, Revision(4)] {
+            live.record_outcome(Vec::new(), LoopOutcome::Cleared(revision));
+        }
         assert_eq!(count_loops(&mut live), 1);
     }
 }
