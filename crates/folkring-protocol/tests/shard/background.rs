@@ -1,9 +1,11 @@
 //! Bulk queries take only the time that clearing leaves, and work that frees a low disk does not wait.
 
+use folkring_book::limits::MAX_WANT_COUNT;
 use folkring_book::{Revision, SLOT_COUNT, Slot};
+use folkring_compact::MAX_ROW_COUNT;
 use folkring_role::DiskLane;
 use folkring_storage::FileSystem;
-use folkring_wire::query::{Scan, ScanTable, ShardQuery, ShardReply};
+use folkring_wire::query::{Scan, ScanItems, ScanTable, ShardQuery, ShardReply};
 use folkring_wire::{Message, Role, Settings, ShardId};
 
 use crate::cluster::{Cluster, create_map, create_settings};
@@ -82,6 +84,42 @@ fn download_does_not_wait_for_reads_of_history() {
         let reply = query_behind_exports(4, |_| ShardQuery::Scan(Scan::new(table, 10_000)));
         assert!(matches!(reply, Message::QueryReply { tag: 0, reply: ShardReply::Scan { .. } }), "{reply:?}");
     }
+}
+
+#[test]
+fn download_divides_more_rows_than_one_block_holds_whatever_shard_step_count_is() {
+    let settings = Settings { shard_step_count: 2 * MAX_ROW_COUNT, ..Settings::default() };
+    let mut cluster = Cluster::new(1, create_map(1), settings);
+    let offer_count = (MAX_ROW_COUNT / MAX_WANT_COUNT).next_multiple_of(5);
+    (cluster.generator.post_share, cluster.generator.model) = (1.0, None);
+    cluster.generator.want_counts = vec![MAX_WANT_COUNT as u32];
+    cluster.start_log();
+    cluster.commit_transactions(offer_count);
+    cluster.wait_until_durable();
+    let (replica, revision) = (cluster.get_first_replica(), cluster.generator.position.revision);
+    let (mut scan, mut chunks) = (Scan::new(ScanTable::OfferColumns, 10_000), Vec::new());
+    while scan.cursor.slot < scan.end_slot {
+        let query = ShardQuery::Scan(scan);
+        let request = Message::Query {
+            tag: 0,
+            generation: Default::default(),
+            may_read_archive: true,
+            revision,
+            query,
+        };
+        match cluster.call_replica(replica, request) {
+            Message::QueryReply {
+                reply: ShardReply::Scan { items: ScanItems::OfferColumns(page), next_cursor },
+                ..
+            } => {
+                chunks.extend(page);
+                scan.cursor = next_cursor;
+            }
+            message => panic!("unexpected {message:?}"),
+        }
+    }
+    assert_eq!(chunks.iter().map(|chunk| chunk.offer_count as usize).sum::<usize>(), offer_count);
+    assert!(chunks.iter().all(|chunk| (chunk.offer_count + chunk.want_count) as usize <= MAX_ROW_COUNT));
 }
 
 #[test]
