@@ -143,6 +143,20 @@ fn suspension_refuses_a_post_in_flight_and_loops_with_the_members_offers() {
     });
 }
 
+/// The gateway that took the command crashes before it sends the cancel-all. See `journal/controls.md`.
+#[test]
+#[should_panic(expected = "the suspended member still has open offers")]
+fn known_issue_suspension_leaves_offers_open_if_its_gateway_crashes_before_the_cancel_all() {
+    let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 3));
+    expect_commit(execute_post(fixture));
+    assert_eq!(count_open_offers(fixture), 1);
+    change_controls(fixture, ControlChange::SuspendMember(MEMBER));
+    fixture.cycle_cluster_power();
+    fixture.wait_until_healthy();
+    fixture.run_for(60 * SECOND);
+    assert_eq!(count_open_offers(fixture), 0, "the suspended member still has open offers");
+}
+
 #[test]
 fn concurrent_posts_and_puts_through_all_proxies_fill_the_quota_exactly() {
     for seed in 0..6 {
