@@ -72,6 +72,7 @@ apart from the huge pages below. The tick shortens when the event loops have les
 
 **Scale 8.** With the small book, the fleets now pass at scale 7 with a p99 of 44 ms, and miss scale 8 with 54 ms. With the full book and four bursts, scale 6 had 69 ms and scale 7 had 242 ms.
 The median second had 18 and 33 ms, so the bursts decide. We did not profile the full book. At scale 7 its replicas took 4.8 cores instead of 2.9, and its generator was late.
+The one run of scale 5 with the full book did not finish within 300 s, on a host that withheld about 6 cores. So scale 4 is still the highest that has passed.
 
 At scale 8 with the small book, 23.5 cores are busy on average, and the six reserved ones are half idle. The largest part is now per message, not per request: the connection threads, the
 clients and the generator's feeds take 11.5 cores, 45% of them in the kernel, against about 4 for the same requests through the pool. That is 332 write streams with a message each way per tick, and about 1 GB/s of feeds.
