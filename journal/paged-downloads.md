@@ -20,6 +20,9 @@ The copy starts with the second page, so that a look at the first one costs noth
 waits for it, and a failed copy changes nothing until the revision expires. A page from the copy still asks the leader for revocations, and
 `gateway_that_missed_a_revocation_serves_nothing_of_the_book` fails without that.
 
+The first version copied only the slots after the second page, and stopped when a client had its last page. That failed
+[a slower download of the same revision](check-of-frames-and-wants.md#a-shared-copy-served-only-the-download-that-started-it), so a copy is now always whole.
+
 ## Result
 
 These are single runs with a Python client that does not parse the JSON, on three local machines.

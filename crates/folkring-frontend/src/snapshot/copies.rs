@@ -1,7 +1,8 @@
 //! Lets a download in pages outlast its revision.
 //!
 //! The shards keep a revision for about a minute, and keeping it longer would cost them every version since. So when a client
-//! requests a second page, the gateway copies the rest of the snapshot to a temporary file, as fast as it would stream it.
+//! requests a second page, the gateway copies the snapshot to a temporary file, as fast as it would stream it. All downloads of
+//! one revision share the copy, so it has every slot and is completed even if the download that started it has ended.
 //! A page that the copy has is read from there, and any other from the shards. See `journal/paged-downloads.md`.
 
 use std::collections::BTreeMap;
@@ -148,6 +149,10 @@ impl Copies {
         Some(copy)
     }
 
+    fn contains_copy(&self, copy: &Arc<SnapshotCopy>) -> bool {
+        self.by_revision.lock().values().any(|other| Arc::ptr_eq(other, copy))
+    }
+
     fn check_size(&self) -> ApiResult<()> {
         let mut copies = self.by_revision.lock();
         let count_bytes = |copies: &BTreeMap<_, Arc<SnapshotCopy>>| {
@@ -196,14 +201,16 @@ impl Service {
         revision: Revision,
         next_cursor: Option<ScanCursor>,
     ) {
-        let Some(cursor) = next_cursor else {
-            let copies = self.snapshot_copies.by_revision.lock();
-            return copies.get(&revision).into_iter().for_each(|copy| copy.state.lock().is_finished = true);
-        };
+        if let Some(copy) = self.snapshot_copies.by_revision.lock().get(&revision) {
+            copy.state.lock().is_finished = next_cursor.is_none();
+        }
+        if next_cursor.is_none() {
+            return;
+        }
         let Some(copy) = self.snapshot_copies.create_copy(revision, &caller.subject) else { return };
         let (service, weak_copy) = (self.clone(), Arc::downgrade(&copy));
         tokio::spawn(async move {
-            let result = service.fill_copy(copy, revision, cursor.slot).await;
+            let result = service.fill_copy(copy, revision).await;
             let result = result
                 .inspect_err(|error| tracing::warn!(%revision, error.message, "cannot copy a snapshot"));
             let get_end_time = || Some(weak_copy.upgrade()?.state.lock().used_at + IDLE_TIMEOUT);
@@ -215,19 +222,14 @@ impl Service {
         });
     }
 
-    async fn fill_copy(
-        self: &Arc<Self>,
-        copy: Arc<SnapshotCopy>,
-        revision: Revision,
-        slot: Slot,
-    ) -> ApiResult<()> {
+    async fn fill_copy(self: &Arc<Self>, copy: Arc<SnapshotCopy>, revision: Revision) -> ApiResult<()> {
         let (start_time, mut slot_count) = (Instant::now(), 0);
         let read_range = |slots: std::ops::Range<u32>| async move {
             ApiResult::Ok((slots.start, self.clone().read_range(revision, slots, false).await?.1))
         };
-        let ranges = stream::iter(list_ranges(find_range_start(slot)..SLOT_COUNT as u32, 0));
+        let ranges = stream::iter(list_ranges(0..SLOT_COUNT as u32, 0));
         let mut ranges = ranges.map(read_range).buffer_unordered(MAX_CONCURRENT_RANGES);
-        while let Some(range) = ranges.next().await.filter(|_| !copy.state.lock().is_finished) {
+        while let Some(range) = ranges.next().await.filter(|_| self.snapshot_copies.contains_copy(&copy)) {
             let ((first_slot, chunks), copy) = (range?, copy.clone());
             self.snapshot_copies.check_size()?;
             let byte_count = chunks.iter().map(|chunk| chunk.columns.len()).sum();

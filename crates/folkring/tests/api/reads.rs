@@ -121,15 +121,19 @@ fn answers_410_after_revision_retention() {
     });
 }
 
-/// Reads two pages of `page_size` offers from gateway 0, and waits until that has copied the rest of the snapshot.
+/// Reads two pages of `page_size` offers from gateway 0, and waits until that has copied the snapshot.
 pub fn start_download(cluster: &LocalCluster, api: &Api, page_size: usize) -> Vec<Value> {
     let first_page = api.get(&format!("/v1/snapshot?page_size={page_size}")).expect_success();
     let second_page = api.get(&build_next_page_path(&first_page, page_size)).expect_success();
+    wait_for_snapshot_copy(cluster);
+    vec![first_page, second_page]
+}
+
+fn wait_for_snapshot_copy(cluster: &LocalCluster) {
     wait_until(|| {
         let mut response = Api::for_gateway(cluster, 0).build_get("/metrics").call().unwrap();
         response.body_mut().read_to_string().unwrap().contains("folkring_snapshot_copies_total 1")
     });
-    vec![first_page, second_page]
 }
 
 pub fn build_next_page_path(page: &Value, page_size: usize) -> String {
@@ -159,6 +163,32 @@ fn download_in_pages_outlasts_its_revision() {
         pages.push(solver.get(&build_next_page_path(page, 3)).expect_success());
     }
     assert_eq!((pages.len(), json!(collect_items(&pages, "offers"))), (11, expected));
+}
+
+#[test]
+fn slow_download_outlasts_the_revision_that_it_shares_with_a_fast_one() {
+    let cluster = start_cluster(&["revision_retention_ms=200"]);
+    let api = Api::for_gateway(&cluster, 0);
+    (1..=30).for_each(|member_id| _ = api.post_offer(json!({ "member_id": member_id })));
+    let filled_offer = api.post_offer(json!({ "quantity": 1_000_000 }));
+    let get_next_page = |page: &Value, size| api.get(&build_next_page_path(page, size)).expect_success();
+    let complete_download = |mut pages: Vec<Value>, page_size| {
+        while let Some(page) = pages.last().filter(|page| page["next_page_token"] != "") {
+            pages.push(get_next_page(page, page_size));
+        }
+        collect_items(&pages, "offers")
+    };
+    let mut pages = vec![api.get("/v1/snapshot?page_size=1").expect_success()];
+    // The fast download starts the copy when it is ahead of the slow one, and usually ends before the copy does.
+    let expected = complete_download(pages.clone(), 25);
+    pages.push(get_next_page(&pages[0], 1));
+    wait_for_snapshot_copy(&cluster);
+
+    wait_until(|| {
+        api.change_offer(&filled_offer, "fill", json!({ "quantity": 1 })).expect_success();
+        Api::for_gateway(&cluster, 1).get(&build_next_page_path(&pages[1], 1_000)).status == 410
+    });
+    assert_eq!((expected.len(), complete_download(pages, 1)), (31, expected));
 }
 
 #[test]
