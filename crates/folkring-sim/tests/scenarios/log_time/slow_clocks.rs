@@ -170,3 +170,26 @@ fn log_time_regains_a_short_standstill_at_once() {
         assert_log_time_is_near(fixture, 0);
     });
 }
+
+/// The bounded clock of `wrong` stays behind, and the leader cannot measure the time before its own start.
+#[test]
+#[should_panic(expected = "the downtime counts as a jump")]
+fn known_issue_briefly_slow_clock_turns_downtime_into_a_jump_while_a_sequencer_is_down() {
+    run_scenario(|fixture| {
+        let offer = post_expiring_offer(fixture, 10_000);
+        let sequencers = fixture.list_sequencers();
+        let (wrong, right) = (sequencers[0], sequencers[1]);
+        sequencers.iter().for_each(|&node_id| fixture.cluster.crash_node(node_id, CrashKind::Kill));
+        fixture.run_for(20 * SECOND);
+        let machine_id = fixture.get_machine(wrong);
+        fixture.cluster.restart_node(wrong);
+        for offset_ms in [-600_000, 0] {
+            fixture.cluster.clock_offsets_ms.insert(machine_id, offset_ms);
+            fixture.run_for(500 * MILLISECOND);
+        }
+        fixture.cluster.restart_node(right);
+        fixture.run_for(10 * SECOND);
+        assert!(fixture.cluster.map.extension.time_jump.is_none(), "the downtime counts as a jump");
+        assert_eq!(get_offer_status(fixture, &offer), OfferStatus::Expired);
+    });
+}
