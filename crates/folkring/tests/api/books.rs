@@ -11,6 +11,7 @@ use futures::FutureExt;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
+use crate::listings::create_large_terms;
 use crate::support::*;
 
 mod freshness;
@@ -172,9 +173,7 @@ fn expire_feed_positions(cluster: &LocalCluster) {
         wait_until(|| api.build_get("/v1/offers").call().is_ok_and(|response| response.status() == 200));
     };
     restart_machines();
-    let want = json!({ "good": u32::MAX, "limit_give": i64::MAX, "limit_receive": i64::MAX });
-    let post_large_offer =
-        || drop(api.post("/v1/offers", create_post(json!({ "wants": vec![&want; 1024] }))));
+    let post_large_offer = || drop(api.post("/v1/offers", create_post(create_large_terms(1))));
     (0..50).for_each(|_| post_large_offer());
     restart_machines();
     for gateway in (0..3).map(|index| Api::for_gateway(cluster, index)) {
