@@ -12,6 +12,7 @@ use folkring_host::installation::{get_invoked_path, select_executable};
 use folkring_host::operator::{Operator, find_leader};
 use folkring_host::readiness::{MachineReadiness, fetch_readiness};
 use folkring_topology::plan_restart_wave;
+use folkring_wire::status::{NodeHealth, NodeStatus};
 use folkring_wire::{MachineId, NodeId};
 
 use crate::directory::ClusterDirectory;
@@ -92,6 +93,10 @@ pub fn restart_machines(
         let leader = find_leader(&restart.operator.fetch_sequencer_views()?);
         let (wave, start) = (plan_restart_wave(restart.operator.map(), &pending, leader), Instant::now());
         if wave.is_empty() {
+            // The restart is complete, whether or not the reports arrive.
+            let restarted = waves.iter().flat_map(|wave: &RestartWave| &wave.machine_ids);
+            let _ =
+                restart.wait_for_leader_reports(restarted.filter_map(|id| select_contact(machines.get(id)?)));
             return Ok(waves);
         }
         machines = (restart.restart_wave(&wave, &machines).and_then(|()| restart.wait_until_ready(&[])))
@@ -215,6 +220,37 @@ impl Restart<'_> {
                 self.check_node_exits(&problems)?;
             }
             Ok(self.describe_problems("not every restarted machine is ready", &problems))
+        })
+    }
+
+    /// `cluster status` of several hosts shows the leader's reports. Returns when it has a healthy one of every node, and those from
+    /// the machine of each of `contacts` state the release and the bundle that the machine has now.
+    fn wait_for_leader_reports(&self, contacts: impl Iterator<Item = NodeId>) -> Result<()> {
+        let map = self.operator.map();
+        if map.is_local {
+            return Ok(());
+        }
+        let get_installation = |status: NodeStatus| {
+            let report = status.machine?;
+            let machine_id = map.nodes.get(&status.node_id)?.machine_id;
+            Some((machine_id, (report.version, report.setting_overrides, report.unknown_settings)))
+        };
+        let reports = self.operator.fetch_reports(contacts)?.into_values();
+        let expected = BTreeMap::from_iter(reports.filter_map(|report| get_installation(report.status)));
+        let is_current = |health: &&NodeHealth| {
+            health.is_healthy
+                && get_installation(health.decode_status()).is_none_or(|(machine_id, installation)| {
+                    expected.get(&machine_id).is_none_or(|expected| *expected == installation)
+                })
+        };
+        let timeout = self.operator.config().build_settings(map)?.health_timeout();
+        wait_until(timeout.min(self.timeout), self.report_wait, || {
+            let views = self.operator.fetch_sequencer_views()?;
+            let reports = find_leader(&views).into_iter().flat_map(|leader| &views[&leader].nodes);
+            let current_ids = BTreeSet::from_iter(reports.filter(is_current).map(|health| health.node_id));
+            let node_id =
+                map.nodes.keys().find(|id| !current_ids.contains(id) && !map.joining_nodes.contains_key(id));
+            Ok(node_id.map(|node_id| format!("the leader has no current report of node {node_id}")))
         })
     }
 

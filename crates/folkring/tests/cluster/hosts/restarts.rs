@@ -115,6 +115,26 @@ fn restart_changes_nothing_if_one_machine_could_not_start_again() {
 }
 
 #[test]
+fn status_shows_the_restarted_machines_as_soon_as_the_restart_returns() {
+    // The leader's reports then lag the machines by seconds, and a stall of the test's host expires none.
+    let hosts =
+        Hosts::start_with_command("cluster init --set health_interval_ms=2000 --set health_timeout_ms=60000");
+    run_command(&hosts.directory, "cluster settings --set max_pin_ms=3600001").unwrap();
+    hosts.distribute_bundle();
+    for (machine_ids, is_difference_expected) in [("0", true), ("1 2", false)] {
+        run_command(&hosts.directory, &format!("cluster restart {machine_ids}")).unwrap();
+        let status = folkring_deployment::fetch_cluster_status(&hosts.directory).unwrap();
+        assert_eq!(
+            status.summary.contains("different settings"),
+            is_difference_expected,
+            "{:?}",
+            status.problems
+        );
+        assert!(!status.summary.contains("machines down"), "{:?}", status.problems);
+    }
+}
+
+#[test]
 fn restart_excludes_a_second_one_and_can_be_repeated_after_an_interruption() {
     let hosts = Hosts::start_with_command("cluster init");
     let workload = Workload::start(&hosts.directory);
