@@ -34,7 +34,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
 const LONG_REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Nodes besides the sequencers that are asked for the map, in case that all sequencers have moved.
 const MAP_SAMPLE_SIZE: usize = 8;
-const EARLIER_RELEASE_ERROR: &str = "the hosts run folkring 0.2.0 or earlier, whose nodes do not answer this release. Use their binary, \
+const EARLIER_RELEASE_ERROR: &str = "most or all hosts run folkring 0.2.0 or earlier, whose nodes do not answer this release. Use their binary, \
     or upgrade them together: 1. install the new binary on every host; 2. stop `folkring machine` on every host; 3. start it on every host";
 
 /// Everything that travels on a link. Append new variants at the end: the encoding is positional.
@@ -212,14 +212,15 @@ impl Operator {
         loop {
             let Exchange { replies, connection_count, missing_hello_count } =
                 self.run_exchange(credentials.clone(), recipients.iter().copied(), request, &is_final)?;
+            let has_final_reply = replies.iter().any(|(&sender, reply)| is_final(sender, reply));
             // A single node may have exited during the handshake. The process table shows the release of a local cluster.
+            // The nodes of a minority that was upgraded alone would report the others, which still serve, as unreachable.
             ensure!(
-                self.map.is_local || connection_count > 0 || missing_hello_count < 2,
+                self.map.is_local || has_final_reply || missing_hello_count as u64 <= connection_count.max(1),
                 EARLIER_RELEASE_ERROR
             );
             // A node checks the certificate's machine after the handshake, and then closes the connection.
-            let is_refused = connection_count > replies.len() as u64
-                && !replies.iter().any(|(&sender, reply)| is_final(sender, reply));
+            let is_refused = connection_count > replies.len() as u64 && !has_final_reply;
             match machine_ids.next().filter(|_| is_refused && Instant::now() < deadline) {
                 Some(machine_id) => credentials = Some(self.bundle.read_credentials(machine_id)?),
                 None => return Ok((replies, credentials)),

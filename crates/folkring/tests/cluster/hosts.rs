@@ -4,6 +4,7 @@ mod bootstrap;
 #[allow(dead_code, reason = "these tests use only a part of the console tests' helpers")]
 #[path = "../api/console/browser.rs"]
 mod browser;
+mod earlier_release;
 mod kept_credentials;
 mod load_balancers;
 mod removed_machine;
