@@ -199,7 +199,9 @@ class Pod:
         )
 
     def has_awaited_bootstrap(self) -> bool:
-        return "cluster bootstrap" in self.log_file.read_text()
+        # The message precedes the data directory, and this file follows it.
+        has_directory = (self.volume_path / "data/volume.json").exists()
+        return has_directory and "cluster bootstrap" in self.log_file.read_text()
 
     def is_ready(self) -> bool:
         """Runs the readiness probe, after restarting the container if it has exited."""
