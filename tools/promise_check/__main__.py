@@ -18,6 +18,7 @@ from .cluster import LocalCluster
 from .faults import FAULTS
 from .log_losses import find_log_losses
 from .record import DEFAULT_RETENTION_S, WRITE_KINDS, Json, Record, load_record, save_record
+from .requests import generate_varied_wants
 from .timeline import build_timeline, sum_counters
 from .transport import Target
 from .verify import verify_record
@@ -98,7 +99,13 @@ def record_run(arguments: argparse.Namespace, cluster: LocalCluster | None) -> R
     # Members are unique to the run, so other load and earlier runs can share the cluster.
     first_member_id = 10**12 + secrets.randbelow(10**12) * MEMBER_COUNT
     record = Record(list(range(first_member_id, first_member_id + MEMBER_COUNT)), arguments.retention_s)
-    options = (record, arguments.seed, arguments.interval_ms / 1000, not arguments.skip_whole_book)
+
+    def create_workload(target: Target) -> Workload:
+        interval_s = arguments.interval_ms / 1000
+        workload = Workload(target, record, arguments.seed, interval_s, not arguments.skip_whole_book)
+        workload.view.generate_wants = generate_varied_wants
+        return workload
+
     try:
         if cluster:
             injector = WideFaultInjector(cluster, record, arguments.seed)
@@ -107,7 +114,7 @@ def record_run(arguments: argparse.Namespace, cluster: LocalCluster | None) -> R
             target = cluster.create_cluster(
                 arguments.machines, arguments.set, arguments.archive, arguments.wide
             )
-            workload = Workload(target, *options)
+            workload = create_workload(target)
             workload.run_with_faults(lambda: injector.inject_faults(arguments.faults, arguments.duration_s))
         else:
             record.max_clock_offset_s = arguments.max_clock_offset_ms / 1000
@@ -115,7 +122,7 @@ def record_run(arguments: argparse.Namespace, cluster: LocalCluster | None) -> R
             record.clock_steps = [
                 (now + start, now + end, offset) for start, end, offset in arguments.clock_step
             ]
-            workload = Workload(build_external_target(arguments), *options)
+            workload = create_workload(build_external_target(arguments))
             workload.run_with_faults(lambda: time.sleep(arguments.duration_s))
     finally:
         if cluster:

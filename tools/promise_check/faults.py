@@ -267,6 +267,13 @@ class FaultInjector:
     def kill_machine(self) -> None:
         self.restart_machines([self.choose_machine()])
 
+    def stop_machine(self) -> None:
+        """A graceful stop, which a power loss ends if it takes more than a few seconds."""
+        machine = self.choose_machine()
+        send_signal([machine], signal.SIGTERM)
+        time.sleep(self.random.uniform(1, 3))
+        self.restart_machines([machine])
+
     def kill_all_machines(self) -> None:
         self.restart_machines(self.machines)
 
@@ -357,6 +364,7 @@ FAULTS: dict[str, Callable[[FaultInjector], None]] = {
         FaultInjector.drop_packets,
         FaultInjector.restart_cluster,
         FaultInjector.kill_machine,
+        FaultInjector.stop_machine,
         FaultInjector.kill_all_machines,
         FaultInjector.empty_disk,
         FaultInjector.roll_back_disk,

@@ -146,6 +146,8 @@ class Book:
         if offer is None or giver is None:
             return ["OFFER_NOT_FOUND"]
         reasons = self.find_state_errors(request, leg_index, offer)
+        if leg["want_index"] >= len(offer.wants):
+            return [*reasons, "GOODS_MISMATCH"]
         good, limit_give, limit_receive = offer.wants[leg["want_index"]]
         if good != giver.give_good:
             reasons.append("GOODS_MISMATCH")

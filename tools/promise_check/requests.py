@@ -14,6 +14,13 @@ from .record import Exchange, Json, Request
 GOODS = range(4_000_000_001, 4_000_000_005)
 OPEN_OFFER_TARGET = 40
 KEY_COUNT = 6
+MAX_LIMIT = 2**63 - 1
+LIMIT_CHOICES = (
+    {"limit_give": [2, 3, 4, 5, 6], "limit_receive": [1, 2]},
+    {"limit_give": [1], "limit_receive": [1]},
+    {"limit_give": [MAX_LIMIT - 1, MAX_LIMIT], "limit_receive": [1, MAX_LIMIT - 1]},
+    {"limit_give": [1, MAX_LIMIT], "limit_receive": [1, 1, MAX_LIMIT]},
+)
 # Around the limits of a proxy's id cache. An id from a fast clock can commit before that cache starts.
 CLIENT_CLOCK_OFFSETS_S = (-3600, -31, -28, -5, 3, 12, 31, 10**8)
 
@@ -36,6 +43,18 @@ def generate_wants(generator: random.Random) -> list[Json]:
     return [
         {"good": good, "limit_give": generator.randint(2, 6), "limit_receive": generator.randint(1, 2)}
         for good in generator.sample(GOODS, len(GOODS))
+    ]
+
+
+def generate_varied_wants(generator: random.Random) -> list[Json]:
+    """Varies the count and the ranges of the values, because these select the stored form of the wants."""
+    want_count = generator.choices([3, 4, 16, 64, 1024], [10, 55, 25, 9, 1])[0]
+    other_goods = generator.choice([range(GOODS.stop, GOODS.stop + 1024), range(GOODS.start)])
+    goods = [*GOODS, *generator.sample(other_goods, max(0, want_count - len(GOODS)))]
+    limits = generator.choices(LIMIT_CHOICES, [6, 2, 1, 1])[0]
+    return [
+        {"good": good} | {name: generator.choice(values) for name, values in limits.items()}
+        for good in generator.sample(goods, want_count)
     ]
 
 
@@ -90,6 +109,8 @@ class BookView:
 
     def __init__(self, member_ids: list[int]) -> None:
         self.member_ids = member_ids
+        # `generate_varied_wants` makes the record several times larger, so only the command selects it.
+        self.generate_wants = generate_wants
         # A key is never forgotten, so each run needs its own.
         self.keys = [(member_id, uuid.uuid4().hex) for member_id in member_ids[:KEY_COUNT]]
         self.lock = threading.Lock()
@@ -137,7 +158,7 @@ class BookView:
             "request_id": generate_id(generator),
             "give_good": GOODS[member_id % len(GOODS) if generator.random() < 0.97 else 0],
             "quantity": generator.choice([4, 12, 12, 12]),
-            "wants": generate_wants(random.Random(generator.random() < 0.1)),
+            "wants": self.generate_wants(random.Random(generator.random() < 0.1)),
             "quantity_is_remaining": generator.random() < 0.5,
             "create_only": generator.random() < 0.1,
             generator.choice(["reopen", "reopen_unless_cancelled"]): generator.random() < 0.6,
@@ -158,7 +179,7 @@ class BookView:
                 "member_id": generator.choice(self.member_ids),
                 "give_good": generator.choice(GOODS),
                 "quantity": generator.choice([4, 12, 40, 200]),
-                "wants": generate_wants(generator),
+                "wants": self.generate_wants(generator),
                 "client_reference": body["request_id"],
             }
             return Request("post", "/v1/offers", {}, body)
@@ -179,7 +200,7 @@ class BookView:
             if generator.random() < 0.7:
                 body["quantity"] = max(1, int(offer["filled_quantity"]) + generator.randint(-4, 60))
             else:
-                body["wants"] = generate_wants(generator)
+                body["wants"] = self.generate_wants(generator)
             if generator.random() < 0.3:
                 body["expected_version"] = int(offer["version"])
             if "expires_at" not in body and generator.random() < 0.1:
@@ -197,7 +218,8 @@ class BookView:
         quantity = generator.choice([2, 4, 4, 6])
         legs = []
         for leg_index, offer in enumerate(offers):
-            want_index = [want["good"] for want in offer["wants"]].index(offers[leg_index - 1]["give_good"])
+            want_indexes = {want["good"]: index for index, want in enumerate(offer["wants"])}
+            want_index = want_indexes.get(offers[leg_index - 1]["give_good"], 0)
             legs.append(
                 {
                     "offer_id": int(offer["offer_id"]),

@@ -52,6 +52,19 @@ class WideFaultInjector(FaultInjector):
     def pause_caches(self) -> None:
         self.pause_processes(self.choose_caches())
 
+    def choose_frame_relays(self) -> list[Json]:
+        """Only a large cluster has any, such as one of 54 machines."""
+        relays = self.list_role("frame relay")
+        return self.random.sample(relays, min(len(relays), self.random.randint(1, 3)))
+
+    def kill_frame_relays_and_log_servers(self) -> None:
+        send_signal(
+            self.choose_frame_relays() + self.choose_stripe(self.random.randint(0, 3)), signal.SIGKILL
+        )
+
+    def pause_frame_relays(self) -> None:
+        self.pause_processes(self.choose_frame_relays())
+
     def kill_leader_and_pause_caches(self) -> None:
         send_signal(self.list_leaders(), signal.SIGKILL)
         self.pause_caches()
@@ -143,6 +156,8 @@ WIDE_FAULTS = index_faults(
     WideFaultInjector.pause_leader_and_log_servers,
     WideFaultInjector.kill_caches,
     WideFaultInjector.pause_caches,
+    WideFaultInjector.kill_frame_relays_and_log_servers,
+    WideFaultInjector.pause_frame_relays,
     WideFaultInjector.kill_leader_and_pause_caches,
     WideFaultInjector.kill_log_servers_with_lagging_storage,
     WideFaultInjector.empty_log_server_with_lagging_storage,
