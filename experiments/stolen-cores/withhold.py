@@ -1,7 +1,7 @@
 """Run a command while every core is withheld for a share of the time, in stalls of random length.
 
-A process with the highest real-time priority causes the stalls, so this needs root. Unlike with a hypervisor's
-stalls, the scheduler sees them and can move threads away. See journal/core-affinity.md.
+A process with the highest real-time priority causes the stalls, so this needs root. Unlike with a
+hypervisor's stalls, the scheduler sees them and can move threads away. See journal/core-affinity.md.
 """
 
 import argparse
