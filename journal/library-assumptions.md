@@ -81,6 +81,19 @@ arithmetic. Timeouts then opened new connections, which kept the thread saturate
 
 With P-256 keys, the same setup had a p99 of 44 ms. An existing cluster keeps its keys until they are rotated.
 
+The key exchange still used P-384, which [a later check](check-of-upgrades-and-deployment.md) found through the same symptom. The locked rustls lists that group first, and its server
+selects it whenever both sides have it. Sorting X25519 first therefore changed nothing. Now links and gateways lack P-384, and the `folkring` binary sends its first key share for X25519.
+
+Six hosts served scale 0.02 with TLS to one generator, whose clients opened over 2,000 connections. Three alternating runs of each build lasted 8 s on a shared machine:
+
+| Key exchange | CPU seconds of the generator's link thread | Cleared p99 (ms) | Attempts that timed out |
+|---|---|---|---|
+| P-384 | 6.5, 6.9, 7.0 | 4,145, 1,024, 737 | 14,794, 189, 2 |
+| X25519 | 3.8, 3.8, 4.3 | 114, 105, 31 | 0, 0, 0 |
+
+Three shorter pairs on a quieter machine had a p99 of 6, 1,130 and 58 ms before, and 9, 28 and 25 ms after. The gain of links and of gateways was not measured.
+The Python client and other programs with the Rust client still send a P-384 key share first, so each of their connections now takes one more round trip. tonic reads only the process's default provider.
+
 ## Advisories
 
 `cargo audit` with the RustSec database of 2027-01-01 reported two unmaintained crates that `deny.toml` lacked.

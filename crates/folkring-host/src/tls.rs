@@ -15,10 +15,11 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -27,6 +28,20 @@ const LINK_BUFFER_BYTES: usize = 1 << 20;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// An expired certificate would partition the cluster, so rotation is a command rather than a deadline.
 const CERTIFICATE_LIFETIME_DAYS: u32 = 3650;
+
+/// The provider's own first key exchange is P-384, for which ring has only generic code; see `journal/library-assumptions.md`.
+fn build_crypto_provider() -> CryptoProvider {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    provider
+}
+
+/// Makes the gRPC clients of this process prefer X25519 too. tonic takes only the process's default provider, which a library
+/// must leave to the program.
+pub fn install_crypto_provider() {
+    let _ = build_crypto_provider().install_default();
+}
 
 /// The key that signs the machines' certificates.
 pub struct CertificateAuthority {
@@ -146,11 +161,10 @@ pub struct MachineCredentials {
 impl MachineCredentials {
     /// `authorities_pem` holds one or more root certificates; `machine_pem` holds a certificate and its key.
     pub fn from_pem(authorities_pem: &str, machine_pem: &str) -> Result<Self> {
-        #[allow(
-            deprecated,
-            reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut provider = build_crypto_provider();
+        // A rustls server selects P-384 whenever both sides have it, whatever their order.
+        provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+        let provider = Arc::new(provider);
         let mut roots = RootCertStore::empty();
         for certificate in CertificateDer::pem_slice_iter(authorities_pem.as_bytes()) {
             roots.add(certificate?)?;
@@ -236,6 +250,18 @@ mod tests {
         let (client, server) = tokio::io::duplex(1 << 16);
         let links = tokio::try_join!(credentials.connect_link(7, client), credentials.accept_link(server));
         assert_eq!(links.unwrap().1.1, 7);
+    }
+
+    #[tokio::test]
+    async fn link_uses_x25519() {
+        let authority = CertificateAuthority::generate().unwrap();
+        let machine_pem = authority.issue_machine_certificate(7, "localhost").unwrap();
+        let credentials =
+            MachineCredentials::from_pem(&authority.issue_root_certificate().unwrap(), &machine_pem).unwrap();
+        let (client, server) = tokio::io::duplex(1 << 16);
+        let (link, _) =
+            tokio::try_join!(credentials.connect_link(7, client), credentials.accept_link(server)).unwrap();
+        assert_eq!(link.get_ref().1.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
     }
 
     #[tokio::test]

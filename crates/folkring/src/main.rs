@@ -39,6 +39,7 @@ struct ReportedFailure;
 
 fn main() -> ExitCode {
     folkring_wire::build::set_release(RELEASE);
+    folkring_host::tls::install_crypto_provider();
     let Cli { globals, command } = Cli::try_parse().unwrap_or_else(|error| exit_with_usage(&error));
     let Err(error) = command.run(&globals) else { return ExitCode::SUCCESS };
     if !error.is::<ReportedFailure>() {

@@ -186,6 +186,28 @@ fn clears_over_tls_and_replaces_a_disk_and_a_host() {
 }
 
 #[test]
+fn command_and_gateway_agree_on_x25519_in_one_round_trip() {
+    let hosts = Hosts::create();
+    let listener = TcpListener::bind((hosts.address, hosts.base_port)).unwrap();
+    let arguments = format!("market status --endpoint https://{}", listener.local_addr().unwrap());
+    let credentials = hosts.directory.get_bundle().read_credentials(folkring_wire::MachineId(0)).unwrap();
+    // A stall of the test's host can outlast the client's timeout for a handshake.
+    wait_until(|| {
+        let _command = RunningCommand::spawn(&hosts.directory, &arguments);
+        let mut connection = rustls::ServerConnection::new(credentials.gateway_config()).unwrap();
+        let is_complete = connection.complete_io(&mut listener.accept().unwrap().0).is_ok();
+        if is_complete {
+            assert_eq!(
+                connection.negotiated_key_exchange_group().unwrap().name(),
+                rustls::NamedGroup::X25519
+            );
+            assert_eq!(connection.handshake_kind(), Some(rustls::HandshakeKind::Full));
+        }
+        is_complete
+    });
+}
+
+#[test]
 fn restart_changes_nothing_if_no_sequencer_answers() {
     let hosts = Hosts::create();
     assert_command_fails(
