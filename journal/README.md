@@ -192,6 +192,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [check-of-the-wide-path](check-of-the-wide-path.md) | A model's check of the wide path on real processes, the proof of the rule for deleting bodies, and one outage. |
 | [check-of-controls-and-tests](check-of-controls-and-tests.md) | A model's check of the replaced tests, and of the controls under kills, restarts and a restore. |
 | [check-of-the-solver-tools](check-of-the-solver-tools.md) | A model's check of the optimizer, arrays, recordings and conduct, with a solver written from the manual. |
+| [check-of-frames-and-wants](check-of-frames-and-wants.md) | A model's check of frame relays, packed wants, paged downloads and the changed tests |
 
 ## Bugs
 

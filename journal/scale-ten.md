@@ -144,3 +144,60 @@ By our estimate that removes only 20 ms from the first long turn, and it has not
 7. Generators with four cores lose far more time than servers with one. If the hypervisor shares a host equally among its machines, then more generators with less work each should not. Do 90 with two cores give a run without a lagging generator?
 8. Does the loss of the leader at scale 10 still cause further takeovers and refusals?
 9. On half of the same servers, does scale 7 meet 125 ms now, and has scale 1 become slower?
+
+## The fourth cluster
+
+The build was `81ae9de4` with `--release`, which adds the prefaulted window and the [changes to takeovers and credits](faults-under-load.md). The load came from 90 generators with two cores, or 70 for 100 servers.
+No run had a violation or an unverified event. The hosts differ from those of the third cluster, so the two do not compare builds alone.
+
+| Run | Seconds | p50 | p99; stall-free | Omitted | Feed lag p99, stall-free | Clear efficiency | Largest machine |
+|---|---|---|---|---|---|---|---|
+| **Scale 10 on 200** | 120 | 59 | 115; **108** | 3% | 134 | 0.999 | 1.5 GiB |
+| Scale 5 with 16 wants on 200 | 48 | 71 | 190; **185** | 4% | 186 | 0.999 | 1.5 GiB |
+| Scale 7 on 100 | 48 | 65 | 253; **247** | 4% | 237 | 0.998 | 2.2 GiB on the median proxy |
+| Scale 1 on 100, `e0fbd5f0` | 25 | 22 | 65; 60 | 3% | 70 | 1.000 | |
+| Scale 1 on 100 | 25 | 23 | 60; 50 | 3% | 60 | 1.000 | |
+
+**Scale 10 meets its target in this one run,** after it had missed in the only other whole run. Its four bursts had p99s of 117 to 198 ms. The single pair at scale 1 shows only that nothing became much slower.
+
+Smaller generators still lost up to 65% of their time, so our guess about equal shares is unproven. But each has half the work, and none had a p99 send delay above 300 ms at scale 10. That is what restored the clear efficiency.
+With more than 256 machines the tunnel also connects lazily, which may be why every role had fewer packets.
+
+| Stage at scale 10, in ms and stall-free | p50 | p99 | Mean of the slowest 2% |
+|---|---|---|---|
+| `generator` | 0.3 | 3 | 4 |
+| Waiting for a tick of 14 ms: `client_queue`, `tick` and `ordering` | 6.6, 3.5 and 3.2 | 16, 13 and 16 | 9, 6 and 7 |
+| `client_network` | 3.8 | 18 | 10 |
+| `admission` | 0.4 | 3 | 2 |
+| `proxy_network` | 3.3 | 9 | 7 |
+| `validation` | 6.1 | 17 | 10 |
+| `leader_network` | 10.2 | 32 | 27 |
+| `commit` | 3.3 | 6 | 4 |
+| `durability` | 14.0 | 35 | 30 |
+| A cleared loop | 59 | 108 | |
+| The limit: four idle round trips of 1.8, half a tick and a sync | 14 | | |
+| The same with the wide path's eight round trips | 22 | | |
+
+| Median machine, in % | Computing | System calls | Network | Stolen; the worst machine | Idle | Run queue | Packets/s | MB/s |
+|---|---|---|---|---|---|---|---|---|
+| Leader | 20 | 4 | 28 | 2 | 46 | 15 | 3,100 | 14 |
+| Log server (15) | 15 | 6 | 30 | 2; 11 | 47 | 16 | 3,400 | 28 |
+| Proxy (15) | 15 | 2 | 19 | 1; 4 | 64 | 8 | 2,100 | 15 |
+| Cache (6) | 15 | 3 | 19 | 5; 14 | 58 | 11 | 1,800 | 17 |
+| Write gateway (43) | 19 | 4 | 25 | 1; 4 | 51 | 13 | 2,700 | 16 |
+| Storage (27) | 27 | 7 | 16 | 1; 10 | 47 | 50 | 1,000 | 6 |
+| Feed gateway (59) | 5 | 2 | 14 | 3; 26 | 72 | 6 | 1,500 | 25 |
+
+The median is four times the limit, and 2.7 times that of this path. The machines mostly wait, and the slowest loops wait in `leader_network` and `durability`, which both pass through the log servers.
+The replicas' CPU time did not fall here, although it fell by a third in [their benchmark](replica-cpu.md). We do not know why.
+
+**The two misses.** With 16 wants, the layout has three stripes, whose log servers were 55% busy, and one of them lost 61% of its time. `leader_network` and `durability` then had p99s of 64 ms, while 112 feed gateways were idle.
+More stripes for wide offers are the next experiment. At scale 7, 100 servers are overcommitted: log servers, proxies and write gateways were 50 to 57% busy before a burst, and the first burst took 6 s to clear.
+
+| Paused; cut off; without power, at scale 10 | Gap in ms | Worst second's stall-free p99 | Refused attempts |
+|---|---|---|---|
+| Leader | 127; 115; 115 | 438; 324; 266 | 4; 0; 0 |
+| Log server | 36; 25; 29 | 158; 103; 99 | 0 |
+| Cache | 84; 62; 67 | 251; 204; 430 | 0; 0; **19,140** |
+
+Each loss of the leader now took one election. The cache's power loss also caused refusals on the third cluster, and we have not diagnosed them. Its partition's other copy then answers alone, and the retries succeeded.
