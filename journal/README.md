@@ -193,6 +193,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [check-of-controls-and-tests](check-of-controls-and-tests.md) | A model's check of the replaced tests, and of the controls under kills, restarts and a restore. |
 | [check-of-the-solver-tools](check-of-the-solver-tools.md) | A model's check of the optimizer, arrays, recordings and conduct, with a solver written from the manual. |
 | [check-of-frames-and-wants](check-of-frames-and-wants.md) | A model's check of frame relays, packed wants, paged downloads and the changed tests |
+| [check-of-upgrades-and-deployment](check-of-upgrades-and-deployment.md) | A model as an operator with only the manual found no lost write, two misleading statuses and a slow key exchange. |
 
 ## Bugs
 
