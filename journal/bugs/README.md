@@ -16,6 +16,7 @@ The [journal](../README.md) has the design decisions.
 | [silent-name-server](silent-name-server.md) | A silent name server kept nodes and commands from connecting |
 | [stacked-backup-mounts](stacked-backup-mounts.md) | A follower ignored an archive that was mounted over a mount point |
 | [stale-book](stale-book.md) | A stale book answered without notice |
+| [stripe-without-a-position](stripe-without-a-position.md) | A cache waited for the log for good |
 | [vanished-clients](vanished-clients.md) | Event streams of a vanished host stayed open for 942 s |
 | [until-idle-under-steady-writes](until-idle-under-steady-writes.md) | A search with `until_idle` never ended under steady writes |
 | [put-after-an-ended-jump](put-after-an-ended-jump.md) | A put was refused for a time jump that had ended |

@@ -99,6 +99,8 @@ impl Subscriber {
     fn has_gap_after(&self, index: u64) -> bool {
         match self.events.front() {
             Some(StreamEvent::Batch(part)) => part.previous.index > index,
+            // A second `TooOld` can have cleared the position since then.
+            Some(StreamEvent::Started(start)) => start.index > index,
             _ => self.get_index() > index,
         }
     }

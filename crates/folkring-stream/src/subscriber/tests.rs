@@ -108,3 +108,19 @@ fn stable_revision_of_a_first_part_waits_for_the_other_parts_for_half_a_tick() {
     subscriber.merge_stripes(context);
     assert_eq!(subscriber.stable_revision(), previous.revision);
 }
+
+#[test]
+fn stripe_that_skipped_an_entry_and_then_lost_its_position_causes_a_fetch() {
+    let context = &mut build_context(Role::Gateway, Settings::default());
+    let [previous, position] = [5, 6].map(build_position);
+    let mut subscriber = Subscriber::new(context, Some(previous), None, GapPolicy::Fetch);
+    let mut stripes =
+        [None, Some(previous)].map(|start| Subscriber::new(context, start, None, GapPolicy::Skip));
+    stripes[0].events.push_back(StreamEvent::Started(build_position(8)));
+    let control = Some(Control::Part([StripeId(0)].into_iter().collect()));
+    let part = CommittedBatch { previous, position, log_time: 0, control, transactions: Default::default() };
+    stripes[1].accept_batches(context, vec![part]);
+    subscriber.stripes.subscribers = (0..).map(StripeId).zip(stripes).collect();
+    subscriber.merge_stripes(context);
+    assert!(subscriber.fetch.is_some());
+}
