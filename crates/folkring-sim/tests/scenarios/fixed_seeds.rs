@@ -31,11 +31,14 @@ const RECOVERY_BRANCHES: &[&str] = &[
 
 #[test]
 fn fixed_seeds_pass_and_reach_the_recovery_branches() {
-    let summary = run_seeds(0..100, 2, &RunOptions::default());
-    if let Some(failure) = summary.failures.first() {
+    // A gateway leaves a slow proxy in 2% of all seeds, and in 10% of those with only slow machines.
+    let slow_options = RunOptions { included_faults: vec![FaultKind::SlowMachine], ..RunOptions::default() };
+    let summaries = [run_seeds(0..100, 2, &RunOptions::default()), run_seeds(0..40, 2, &slow_options)];
+    if let Some(failure) = summaries.iter().flat_map(|summary| &summary.failures).next() {
         panic!("{}\nreplay with: {}", failure.message, failure.format_replay_command());
     }
     for &name in RECOVERY_BRANCHES {
+        let summary = &summaries[usize::from(name == "gateway_slow_path_switches")];
         assert!(summary.counters.get(name).is_some_and(|count| *count > 0), "no seed reached {name}");
     }
 }
