@@ -193,7 +193,7 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=1.0)
     parser.add_argument("--feed-count", type=int, default=300)
     parser.add_argument("--load-s", type=float, default=60, help="time for posting the book before each run")
-    parser.add_argument("--step-s", type=float, default=30, help="time under load for each step")
+    parser.add_argument("--step-s", type=float, default=70, help="time under load for each step")
     parser.add_argument("start_options", nargs="*", help="such as: -- --machines 5 --stripes 2")
     options = parser.parse_intermixed_args()
     # The new binary can stop the cluster at either version.
