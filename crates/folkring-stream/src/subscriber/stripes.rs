@@ -248,7 +248,11 @@ impl Subscriber {
     /// The other stripes subscribe at the same position, rather than each at its own end.
     fn start_at_newest_stripe(&mut self) -> Option<Position> {
         let positions = self.stripes.subscribers.values().filter_map(|stripe| stripe.position);
-        let start = positions.max_by_key(|position| position.index)?;
+        let Some(start) = positions.max_by_key(|position| position.index) else {
+            // Nothing would take these events, and a stripe subscribes again only without any.
+            self.stripes.iter_mut().for_each(|stripe| stripe.events.clear());
+            return None;
+        };
         for stripe in self.stripes.iter_mut().filter(|stripe| stripe.position.is_none()) {
             stripe.restart_with_slots(Some(start), stripe.slots.clone());
         }
