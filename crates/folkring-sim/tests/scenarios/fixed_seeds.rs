@@ -31,16 +31,19 @@ const RECOVERY_BRANCHES: &[&str] = &[
 
 #[test]
 fn fixed_seeds_pass_and_reach_the_recovery_branches() {
-    // A gateway leaves a slow proxy in 2% of all seeds, and in 10% of those with only slow machines.
-    let slow_options = RunOptions { included_faults: vec![FaultKind::SlowMachine], ..RunOptions::default() };
-    let summaries = [run_seeds(0..100, 2, &RunOptions::default()), run_seeds(0..40, 2, &slow_options)];
-    if let Some(failure) = summaries.iter().flat_map(|summary| &summary.failures).next() {
-        panic!("{}\nreplay with: {}", failure.message, failure.format_replay_command());
+    let mut missing_names = RECOVERY_BRANCHES.to_vec();
+    // Some branches occur in only 2% of the seeds, so further seeds run until each has been reached.
+    for seeds in std::iter::once(0..100).chain((100..500).step_by(10).map(|first| first..first + 10)) {
+        let summary = run_seeds(seeds, 2, &RunOptions::default());
+        if let Some(failure) = summary.failures.first() {
+            panic!("{}\nreplay with: {}", failure.message, failure.format_replay_command());
+        }
+        missing_names.retain(|&name| summary.counters.get(name).is_none_or(|count| *count == 0));
+        if missing_names.is_empty() {
+            return;
+        }
     }
-    for &name in RECOVERY_BRANCHES {
-        let summary = &summaries[usize::from(name == "gateway_slow_path_switches")];
-        assert!(summary.counters.get(name).is_some_and(|count| *count > 0), "no seed reached {name}");
-    }
+    panic!("no seed reached {missing_names:?}");
 }
 
 #[test]
