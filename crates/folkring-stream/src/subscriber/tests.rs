@@ -129,7 +129,7 @@ fn stripe_that_skipped_an_entry_and_then_lost_its_position_causes_a_fetch() {
 fn stripes_discard_their_events_and_subscribe_again_if_nobody_has_a_position() {
     let context = &mut build_context(Role::Gateway, Settings::default());
     let mut subscriber = Subscriber::new(context, None, None, GapPolicy::Skip);
-    let mut stripe = Subscriber::new(context, None, None, GapPolicy::Skip);
+    let mut stripe = Subscriber { is_inner: true, ..Subscriber::new(context, None, None, GapPolicy::Skip) };
     stripe.events.push_back(StreamEvent::Started(build_position(8)));
     stripe.source_monitor.override_sources(Some([LogSource::Relay(NodeId(1))].into()));
     subscriber.stripes.subscribers = [(StripeId(0), stripe)].into();
