@@ -27,6 +27,8 @@ from time_report import Probes, format_time_report
 START_TIMEOUT_S = 180
 REPLY_TIMEOUT_S = 20
 ROUND_TRIP_COUNT = 10
+# The probes run in turn, so a large cluster is sampled.
+MAX_PROBED_SERVER_COUNT = 50
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -222,7 +224,7 @@ def accept_hosts(arguments: argparse.Namespace) -> dict[str, Connection]:
 def coordinate_runs(arguments: argparse.Namespace, fault_socket: Path, sampler: LoadSampler) -> bool:
     connections = accept_hosts(arguments)
     servers = {host: connections[host] for host in connections.keys() - arguments.generators}
-    probes = probe_servers(list(servers.values()))
+    probes = probe_servers(list(servers.values())[:MAX_PROBED_SERVER_COUNT])
     # Every host has joined, so no server of an earlier cluster with this bundle still runs.
     if errors := send_requests(servers, "initialize") or send_requests(servers, "start"):
         sys.exit(errors)

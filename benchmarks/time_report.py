@@ -11,7 +11,7 @@ LISTED_MACHINE_COUNT = 5
 
 @dataclass
 class Probes:
-    """Measurements of all idle servers."""
+    """Measurements of idle servers."""
 
     round_trips_ms: list[float]
     syncs_ms: list[float]

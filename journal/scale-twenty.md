@@ -93,3 +93,12 @@ The write path has the same nodes as on 100 servers. At a tick of 5 ms, the lead
 | The list of gateways, which each client reads every 5 s | 4 KB | About 50 KB | We estimate 1.5 ms per reading at the client. A random gateway serves it. |
 
 Feed gateways keep no connection to a proxy open, and the health reports arrive merged. We found nothing that should raise the p99 by a fifth, but only real machines can show that.
+
+## Questions that only real machines can answer
+
+1. Does scale 20 hold a p99 of 250 ms and a feed lag of 400 ms on 500 one-core servers, and which role limits it?
+2. Do the write gateways need their stale filter at that scale? The layout omits it on the strength of a computation.
+3. Do more stripes bring scale 5 with 16 wants within 150 ms on 200 servers?
+4. Is the base load on the largest cluster that we can have within 1.2 times its p99 on 100 servers, and what is the highest scale there?
+
+The first three need 500 servers, of which the cost model leaves only feed gateways idle, and 180 generators with two cores. The fourth gets a cluster of its own, with the final code.
