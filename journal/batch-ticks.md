@@ -81,3 +81,17 @@ that same 100 ms. It is a property of these machines, and all our figures includ
   crash to verify, a suffix that may never commit.
 - Durable reports from the zone relays straight to the proxies would save one hop, and cost each relay five more packets
   per entry.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+On a small machine, a packet costs far more than a request, so requests travel in batches. Time is divided into **ticks**, on a clock
+that the leader distributes with the log. All gateways send their batches at the start of a tick. A proxy forwards a batch as soon as
+all gateways that have recently used it have sent theirs, or after half a tick, and the leader waits for its proxies in the same way.
+A request thus waits for a timer only at its gateway. Each link carries about one message per tick, and the log gains one entry.
+On [stripes](../docs/architecture.md#stripes), a body that misses its tick joins the next one.
+
+The leader [derives the tick's length](../crates/folkring-role/src/pacing/clock.rs), between 0.2 and 25 ms, from the time that an
+entry takes to become durable and from the CPU load of the busiest role. `batch_interval_us` can fix it instead. An idle cluster
+sends each request at once.

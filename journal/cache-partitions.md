@@ -88,3 +88,17 @@ Each was removed in turn, and the named scenario of `validation/partitions.rs` o
 
 The generation needed no new code, because the proxy already checks the positions of all observations. The scenario's first version passed without that check; it had paused the proxy, which probably made the gateway use another.
 The rule that candidates from shards get a body of their own is unnecessary, because the keys kept a validation revision per candidate.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+Once per tick, a proxy sends each touched partition its checks. It asks the nearest copy, and the other one too if the first refuses or is late. A copy refuses until it has
+copied its slots. It answers only when it has the commit revision that the proxy knew 120 ms earlier, so a lagging copy counts as late. If neither answers, the shards validate.
+A put goes directly to its shard, which alone knows the key.
+
+The partitions answer at different revisions. So a proxy rejects a loop only if its id was absent at a revision no older than the cause, and otherwise lets the leader check
+the id. A dry run needs every answer at its read revision. The load of the busiest partition travels with the proxy's batches to the leader.
+
+At the highest scales, write gateways receive only the header of each log entry, which has the cluster map, the clock and the stable revision. They then filter no stale
+proposals, and the partitions get 1.6 times the checks. While a client reads the feed or the console through such a gateway, and for 10 s afterwards, it follows the whole log.

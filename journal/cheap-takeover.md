@@ -143,3 +143,41 @@ receiver then needs no probe to tell a dead or late neighbour from a stall behin
 3. **Log subscriptions:** a relay's own heartbeat beside the forwarded one, so that only the children of the failed relay move.
 4. **A budget:** a receiver that finds its neighbour overdue uses the alternative *as well*, for at most a tenth of its traffic over 20 s, and stays with the one that answers first. The backoff of the
    takeover is such a budget, and could be the shared type.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+| Event | Response |
+|---|---|
+| The leader dies, stalls, is cut off, or its messages become late | A follower [takes over](../docs/sequencer.md#takeovers). |
+| A proxy loses its connection to the leader, or gets no reply | It asks every sequencer, and each follower tests its own connection. So a rebooted leader is replaced without a timeout. |
+| No leader is heard for `election_timeout_ms` (320), as after a start or a split vote | The voters campaign in turn, 40 ms apart |
+| The leader's disk lags behind the commits for `election_timeout_ms` | Followers commit without it, and it hands over |
+| The leader has less than `sequencer_reserved_bytes` free, and a majority has more | It hands over to one of those. |
+| The leader is [slower](../docs/architecture.md#slow-machines) than a follower would be | It hands over. After each handover that does not help, the next leader waits four times as long, up to 256 s. An overloaded leader stays, because its successor would have the same queue. |
+| A supervisor restarts a voter's process | The supervisor's memory holds the vote and the last entry that the previous process had synced. If the log contains both, the voter counts at once. |
+| A voter restarts in any other way | Its disk may be an old copy. Until it holds a new committed entry, a quorum that counts it needs one more voter. |
+| A voter's log is missing or corrupt at its start | It copies the retained log under a new Raft id, and then replaces its old id |
+| A voter starts from a copy that has such an old id | It adopts its current id, and counts as a restarted voter |
+| Two of five voters are silent for `health_timeout_ms` | They become learners, and the other three the only voters, which survive a restart of one. Once a fourth sequencer has caught up, it replaces a silent voter, or else the group returns to five. It never has fewer than three. Silent voters stay while two running sequencers have wrong clocks, which would be a majority of three. |
+| A running voter reads a corrupt entry | It keeps voting, and truncates its log after the entry once no shard needs it. Otherwise it restarts after eight `health_timeout_ms`. |
+
+A takeover has these steps:
+
+1. A follower **suspects** the leader when the newest message that it has from it was sent more than a timeout ago, or when the connection closes. The
+   usual transit time does not count, but a backlog does. A follower that has stalled itself first reads its sockets.
+2. It tells the other voters, and holds back the leader's entries. A timely message from the leader ends the suspicion.
+3. When a quorum suspects the leader, the one with the longest log starts a pre-vote and then an election.
+4. The successor announces itself to the proxies and to the top of the log's tree. It continues with its predecessor's [credits](../docs/architecture.md#overload),
+   which the gateways repeat to it. A predecessor that still runs also sends it the controller's timers.
+5. Each proxy validates its unanswered requests again, and passes them on in portions.
+
+| State of the log | Timeout |
+|---|---|
+| It has gained a transaction in the last half second | The **silence timeout**, plus the follower's round trip to a majority. The silence timeout is 20 ms plus three ticks, and at least 40 ms. Its fixed parts scale with `election_timeout_ms`. |
+| Idle | `election_timeout_ms` |
+
+A new leader gets the whole `election_timeout_ms` for its first 0.9 s, because it takes on the backlog of its election.
+A takeover was needless if the old leader is heard again within `election_timeout_ms`. Each needless one doubles the timeout, up to
+`election_timeout_ms`. One doubling lasts 10 s, and each further one 20 s. The counters `sequencer_suspicions`, `sequencer_takeovers` and `sequencer_needless_takeovers` show how often this happens.

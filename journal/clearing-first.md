@@ -80,3 +80,27 @@ which of those dominates, or the rate for recent receipts. Three pages of wide o
 ## Not covered
 
 Disk bandwidth is paced only indirectly, through the steps. Flushes, the history's scrub and log catch-up between nodes keep their own rates.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+Clearing comes first on every core. Work that can wait proceeds in steps of about a millisecond, and pauses after each step for as long as
+the [background budget](../crates/folkring-role/src/background.rs) prescribes. The budget lets such work raise the load of its thread or
+machine to 50%, and gives it a tenth of a core at any load. A gateway with several threads for its connections gets both shares for each. While the log is nearly idle, there are no pauses.
+
+| Work | Where it is paced | Why it still finishes in time |
+|---|---|---|
+| Rebuilds and slot moves | At both replicas, each with a budget that no other work shares | They have no deadline; see [Copies and restarts](../docs/architecture.md#copies-and-restarts). |
+| Scans for snapshots, listings and backups | At the replica that is read. Small reads overtake them. | A scan whose revision is getting old gets four times the budget. |
+| Encoding large responses | On separate threads of the gateway | The pages of a snapshot whose revision is getting old get four times the budget. |
+| Snapshot downloads | At the gateway | The pauses end 20 s after the download began, or sooner for a [part of the book](../docs/clients.md#downloads). |
+| Copies for [downloads in pages](../docs/api.md#routes) | At the gateway | The pauses end 20 s after the copy began. |
+| Pages of receipts | At the gateway | A page pauses for at most half of the log time that it covers. |
+| Feed catch-up | At the gateway | It is never slowed below twice the rate of the log. |
+| Reads of the stable log from disk | At the sequencer that replies, and at the log server that adds the bodies | A replica's reads get four times the budget. Hints and other reads that writes wait for are not paced. |
+| Merges and checkpoints | At the replica, in proportion to its write rate. After a rebuild they also use the budget. | They have a minimum rate. |
+| Expiry | One replica of each shard reports due offers at a [bounded rate](../docs/concepts.md#offers), and waits for the log to close them. | Another replica takes over if the due offers stay open. |
+
+A gateway sends each log entry to its feed subscribers at once. Above a load of 55% it combines the entries of up to 25 ms in one frame.
+It wakes eight subscribers at a time, so that a write waits for only a few of their socket writes.

@@ -57,3 +57,13 @@ client looks like one. They remain valid, and bounding their memory is the job o
 ## Later
 
 [Unconfirmed jumps](unconfirmed-time-jumps.md) replaced the slew for steps above 5 s and the memory in section 1, the expiry in section 2, and the time that an offer version kept in section 4.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+An entry's time is the latest that the clocks of a majority of voters have reached, so one fast clock cannot expire an offer. It also advances by the elapsed
+time unless a majority's clocks are behind that, so a slow clock and a stopped voter together cannot stop it. Each voter
+[bounds its clock](../crates/folkring-consensus/src/clock.rs) by elapsed monotonic time, and the leader
+[records](../crates/folkring-sequencer/src/leader/log_time.rs) a forward jump in the map before it certifies another write. Whether an offer has expired is then a
+[function](../crates/folkring-wire/src/map/time_jump.rs) of the entry's time and that record. A write to an expired offer that is still open first logs its expiry, so no rejection depends on a time.

@@ -74,3 +74,22 @@ its work. Sharing the result alone would let a token succeed after its revocatio
 A generator once made 2.97 million attempts for 345,000 requests on an overloaded machine. The client library makes one attempt per call there. The generator
 repeated every failed request with an unknown outcome until it had a verdict, so its rate grew throughout an outage: in a test with immediate unknown outcomes, from 7,800 to 42,000 attempts/s
 in 20 s, for 1,700 requests/s. We did not repeat the original run. Each worker now resolves 128 such requests at a time, the book's posts included.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+Excess writes wait at the gateways, where cancels can overtake them and where a refusal costs no other node anything. To that end, a
+write needs a [**credit**](../crates/folkring-flow/src/lib.rs) to leave its gateway. The leader grants enough credits for the measured
+throughput and a queue of about 30 ms, and fewer when the replicas fall behind. Each proxy divides its credits among its gateways by their demand.
+Demands and grants travel in the messages of the writes.
+
+A credit can be used again when its write has a result, or after a time that the leader sets. A stall or a long round trip therefore does
+not hold back ordinary load or a planned burst. Only a latency that keeps rising ends that guarantee, and a new leader inherits such a limit. After an election, each proxy passes its backlog to the new leader in portions, and its cancels first.
+
+Waiting writes leave in batches of about a third of a gateway's credits, so that the proxies and the leader work at the same time. A saturated
+gateway adds credits for the time that its writes wait for its own event loop, and does not report that time as a queue.
+
+Cancels need no credit. Among the writes that wait, traders' writes alternate with proposals, and within each of the two kinds the tokens'
+subjects take turns. A write that waits too long is refused, and the counter `gateway_delayed_writes` shows how many had to wait. A retry shares
+the result of an equal write that is still in flight at its gateway, so retries do not multiply the load.

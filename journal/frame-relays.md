@@ -73,3 +73,19 @@ A run of `folkring.toml` at scale 0.03 on 60 local machines with two stripes had
 
 - Spares receive the feed like any other feed gateway, which gives a large cluster one more level of relays than its feeds need.
 - Write gateways still need 15 feed relays at scale 10. A projection for the filter alone, without posts and terms, would have about half the bytes, but they could then serve no feed.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+A cluster with stripes and enough machines for relays has a second tree, in which nobody decodes the log:
+
+```text
+log servers -> one frame relay per zone -> further frame relays -> feed gateways
+```
+
+Each log server encodes its part of an entry once, as blocks of the [compact encoding](../docs/compact-encoding.md). The top frame relay puts the blocks of all stripes
+in revision order. A feed gateway holds them back until they are stable, and sends each block as one message. It decodes only for a subscriber that needs a filter, JSON,
+`OfferColumns` or a member's events. Failover and catch-up are those of the log, because the blocks travel in place of an entry's transactions.
+
+Such a gateway has no stale filter, so it passes every proposal to a proxy. A spare that becomes a write gateway starts an empty filter.

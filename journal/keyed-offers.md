@@ -99,3 +99,11 @@ were repeated at the leader's request. A million closed keys took 20 to 22 bytes
 
 A closed key is about three times as slow alone, because its put is validated again after the disk read, and a reopening may also wait for the proxy to learn
 the stable revision. That could be hidden as it is for ids, by holding the replica's reply during the read.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+A **put** always asks a shard for its key's latest offer, because the cache holds no closed keys. The leader's window also holds a fingerprint of each
+key that has just received an offer, so of two concurrent puts only one creates it, and the other is validated again. So is a put that overlaps a cancel of its key's closed offer. A put that changes nothing is still logged,
+to store its result.

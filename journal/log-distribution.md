@@ -88,3 +88,41 @@ have more jitter and will merge less.
 | None | 4,300 |
 | The proxy's own group relay forwards to the other zone's machine | 3,622, but a failed relay made the healthy replicas suspect too, and recovery took 331 instead of 127 ms |
 | The same only if that relay has just replied (chosen) | 3,640; 129 ms |
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+The leader cannot send the log to hundreds of nodes, so the other sequencers, its **followers**, feed a tree:
+
+```text
+leader -> follower -> machine logs -> shard replicas
+                   -> zone relays -> proxies
+                                  -> feed relays -> gateways
+```
+
+Each kind of relay forms as many levels as its number of subscribers requires. A small cluster has no relays, and its gateways and
+proxies subscribe to the sequencers. A machine log receives only its own slices.
+
+With one storage group or three sequencers, the leader sends entries to the machine logs itself. Otherwise it sends each entry to
+three of its four followers. Each of them supplies the machine logs of one zone, and one also forwards the entry to the fourth follower.
+Machine logs report straight to the leader, or through their follower if there are more than three storage groups. A follower learns
+of a commit with the next entry, or from a separate message if the entry is large or the cluster is idle.
+
+When the log exceeds 9 MiB/s, the leader sends each entry only once, and the followers pass it along a
+[chain](../crates/folkring-consensus/src/forwarding/chain.rs). A follower that stalls moves to the end of the chain.
+
+The slices of many storage groups add up to three times the log. If the planned load makes that too much for a follower, each zone gets
+storage relays. The follower then supplies only the top one, and the storage relays send the machine logs' reports to the leader.
+
+```text
+follower -> top storage relay -> lower storage relays -> machine logs
+                              -> zone relays
+```
+
+Heartbeats start at the leader, and relays only forward them, so a relay that is cut off is as silent as a dead one. A node whose
+source is [late](../docs/architecture.md#slow-machines), or silent for about 100 ms, also subscribes to an alternate source, until the first has caught up. A keepalive every 10 s holds
+those alternate connections open. If all of its relays are silent for 1 s per level above it, the node also tries a follower.
+
+A gateway that receives the log, but [reaches no proxy](../crates/folkring-gateway/src/reachability.rs) for
+`health_timeout_ms`, is not ready: it refuses requests at once, and the controller gives its writes to a spare.

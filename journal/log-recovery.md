@@ -90,3 +90,28 @@ The seed has had another schedule since, so the evidence is the scenario
   offers more of the lost log, all three can pass the surveyed end. They then keep their data but cannot continue.
 - Map changes, revocations among them, are acknowledged without the shards. The newest map that a replica knows is kept.
 - `folkring check` expects consecutive revisions, so only the simulator checks a history across generations.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+1. The sequencer with the longest log takes the newest map among the operator's and those of all nodes.
+   [Every machine](../crates/folkring-recovery/src/lost_machines.rs) of that map must answer, unless the operator has declared it lost. The sequencer pauses the
+   map's replicas, and asks for their positions in the log.
+2. Each replica answers for its machine log too, which must therefore run. Entries whose commit the machine log never learned are
+   included, unless [a later term replaced them](../crates/folkring-recovery/src/suffixes.rs). Every replica stores
+   where each term starts.
+3. If a replica or an absent node may have entries that the sequencer lacks, it [merges their last slices](../crates/folkring-recovery/src/merge.rs) and hints
+   into a Raft snapshot that starts a new log generation. The generation forms the high bits of every index, term and map version, so none of
+   those is used twice. Generation N issues node ids from N million upward, first to the lost machines' nodes that had data. All slices travel in pages of `fetch_bytes`.
+   A lagging shard skips the maps that no log has any longer, because its last slice has the newest one.
+4. The [**cut**](../crates/folkring-recovery/src/cut.rs) is the end of the gapless revisions among those slices. It is at least the stable revision. The snapshot has every transaction
+   whose dependency is at most the cut. A replica that has synced any other transaction has not applied it, and replaces it with the snapshot's slices.
+5. Before the generation starts, each replica stores the slices that lead its shard there. If the logs are lost again and only some
+   replicas have entered that generation, the others apply those slices in step 1. A shard without them, as after a recovery by release 0.2.0,
+   is [completed from the other shards' logs](../crates/folkring-recovery/src/outdated_shards.rs) if those prove that no loop would be partial.
+
+Releases before storage format 5 applied unstable entries, and copied a loop's unstable dependencies into its entry. After an upgrade, the leader therefore certifies nothing until
+the earlier log is stable and a map has recorded that. Without such a map, a recovery keeps every surviving transaction and uses those copies.
+
+A fenced shard's slices move into the sequencer's checkpoint when the log is truncated. While those slices exceed 24 MiB, the log is not truncated.

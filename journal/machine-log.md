@@ -75,3 +75,21 @@ lagging replicas have unit tests instead.
   their last 1,024 positions, which decide the unconfirmed entries by hash; without them, about one random seed in 5,000 ended in a
   refusal. A restarted replica knows only the positions that it logged, so a refusal remains possible. The model does not include this case.
 - Kept entries count toward the 24 MiB that a [recovery](log-recovery.md) can move. Replicas first apply the confirmed ones themselves.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+The machine log reports for a replica only if its slices begin where that replica's files end. In the following cases it does not,
+and the replica counts as durable only up to its own last sync:
+
+- The replica is being rebuilt, has found its data to be damaged, or is still copying a slot.
+- The replica has not yet synced a new cluster map.
+- The replica lags by one second or 32 MiB.
+- The machine log has failed. The replica then receives the log from another machine, and syncs every slice itself.
+
+A machine log syncs an entry before its commit, so it can hold one that never commits. Three rules make that harmless. Replicas
+receive only committed entries, a stored entry is replaced only by a committed one, and the leader counts a report only if the
+reported entry's hash is in its own log.
+
+Under load, replicas receive their slices every second tick, or at once while a validation or a read waits for them.

@@ -91,3 +91,28 @@ posted after its result. We found this by reading; it was not among the hazards 
 The model has ten guards and 67,300 states, and a counterexample without each guard. After every poll of a proxy, the simulator compares
 a sample of its cache's answers with the committed log. Seven guards were also removed from the code, one at a time. Six made a scenario
 fail. The seventh, waiting for a named version before the lookup, only saves work: the decision rules also send such a request back.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+The [cache](../crates/folkring-cache/src) saves a round trip to the shards. Each proxy follows the committed log, and
+keeps all open offers and those that closed in the last 15 s. Its answers hold at its position in the log, and the leader certifies
+them like a replica's.
+
+The cache must also prove that a request id is new, without holding all ids. A UUIDv7 contains its creation time, so the cache
+keeps fingerprints of the committed ids whose time is in the last 30 s. An id from that period without a fingerprint is new.
+The clients generate such ids by default.
+
+The shards answer what the cache cannot: any other id, the retry of a committed write, a cancel-all, and everything while the cache
+lags. Asking them costs the same packets for one request as for many. So when fewer than one in nine requests miss the cache, the
+proxy collects those for up to four [ticks](../docs/architecture.md#batching). No other request waits for them.
+
+Plan for [43 bytes](cache-rows.md) per simple offer, and 8 for each further want. The cache uses at most `proxy_cache_bytes` (2.5 GiB; 0 disables it), and at most two thirds of the
+machine's memory, or a quarter if other roles run there. Beyond that it evicts arbitrary offers. It takes its memory as the book grows, in huge pages. While its index
+grows, it briefly needs up to a sixth more.
+
+A starting proxy copies the book from the shards, in pages of about 2,000 offers and as [background work](../docs/architecture.md#background-work). It serves correctly meanwhile,
+but gateways prefer it only when it has finished.
+
+An `EXACT` proposal that names the same versions as one of its proxy's candidates waits for that candidate's result, because it will probably lose. If that candidate is rejected, the proposal proceeds.

@@ -32,3 +32,21 @@ message on a one-core leader, the 1,008 requests and their responses are 12 to 4
 ## Cost
 
 An idle cluster's read waits for a sync. Reads stop whenever the sequencers' disks do.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+The leader answers a batch of candidates only after an entry that it proposed after the batch's arrival has committed. A read obtains the
+commit revision in the same way, with an empty batch. The leader then holds the verdicts until the touched shards are durable, but for at most
+one tick, or three in a cluster with storage relays. If a shard takes longer, only the results that depend on it keep waiting, at the proxy.
+
+The leader counts a durable report or a validation only if its index, revision and hash are those of an entry in its own log. For a report, that
+is an uncommitted entry or one of the last 65,536 committed ones. For a validation, it must be one of the committed ones.
+
+A read that names a revision asks the leader too, but only to learn whether the gateway has every token revocation. Each query reserves the largest size of its reply, and waits
+while a shard already owes the gateway about 24 MiB. Queries that read the archive get only a third of that, so a slow archive blocks no other read.
+
+The change feed is the stable part of the log. A gateway holds its recent part in memory, and reads older parts from a sequencer's disk.
+
+Reads and catch-up use other connections than writes.

@@ -85,3 +85,15 @@ Real one-core machines had needed about twice that CPU time, downloads included.
 | Niceness 5 and a time slice of 5 ms for replicas, so that the kernel prefers everything else | Alternating every 7 s in all six runs, it changed the p99 by -0.3 to +0.1 ms. The machine log already preempts them. Not adopted, because a busy neighbour could starve the replicas. On a busy host it lowered the p99 by 17, 19 and 4% in three runs, so a real machine, whose network process shares the core, might gain more. |
 | Memtables of 64 MiB and no spill, so that an entry is encoded once | Not built. We estimate a fifth of the CPU time, but member queries would read four times as many runs, and scan a memtable eight times as large. |
 | Huge pages | Not repeated; see [background-work](background-work.md). |
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+A replica [copies slots](../crates/folkring-shard/src/slot_import.rs) when they move to its shard, and copies all its slots when it is
+rebuilt. It follows the log meanwhile. Most of a slot is its history, which never changes, so the replica first receives that as the stored
+blocks of the source's files. It then copies the open offers, the index of text ids and the newest history, for a few slots at a time. The source
+keeps a revision readable only for those few slots. If the source fails, the copy continues from another replica.
+
+A restarting replica reads its last checkpoint and replays the stable part of its log. It keeps the history files that it wrote after that checkpoint, so for most of
+the log it only has to update offers. It reports its health meanwhile, so the controller does not replace it.

@@ -79,3 +79,17 @@ differences. Subjects have the same bound and do not expire.
 Dropping entries by time has its own fault: a clock that is briefly a year ahead would make every revoked token valid again. The
 map therefore keeps the highest expiry that it has dropped, and earlier tokens that expire no later stay invalid. A revocation
 during such a clock step can thus invalidate other tokens early, which can be repaired by issuing new ones.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+The [halt, the suspended members and the quotas](../docs/controls.md) are part of the cluster map, like revoked tokens. A proxy decides each write under its own map, and
+names that map's version in its batch. From the moment at which the leader proposes a change, it returns every batch of an older map, so no forbidden write follows the
+change in the log. Under a quota of open offers, a shard counts the member's offers, and the leader returns a post if another batch has created an offer of that member since.
+
+Each gateway limits a subject's rate with a token bucket. Four times per second it reports its use to one gateway in each zone, which replies with its
+share of the rate. No write waits for that exchange.
+
+A gateway or a proxy rejects a stale write without asking the leader only within a second of a request whose reply proved that it knew every revocation.
+A revocation is acknowledged after that second.

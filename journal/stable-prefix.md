@@ -100,3 +100,38 @@ shard's fence timer and the replicas' lag from the stable revision were not trie
 
 **The seal rests on one timing assumption.** A deposed leader that has not noticed its successor for the whole stall, and to which machine logs still report, could count a returning body as stable. Raft's check of the
 quorum ends such a leadership within an election timeout, and the stall lasts at least `health_timeout_ms`.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+| Write | Dependency |
+|---|---|
+| A post without a key | None |
+| A loop, an edit, a fill, or a cancel or put that changes an existing offer | The highest version that it replaces |
+| Any other, such as a cancel-all, a cancel of a closed offer, or a put that creates an offer | Its own revision |
+
+An `EXACT` proposal names versions from the feed, which are stable. So only a write to an offer that has changed within the last few milliseconds waits for other shards.
+
+A replica syncs and reports every committed slice, but [applies](../crates/folkring-shard/src/unapplied.rs) only the stable ones, so a recovery never has to undo anything.
+A proxy's cache applies every committed entry. The sequencers truncate no unstable entry.
+
+When a shard's majority lags by `stream_timeout_ms` (250), the leader makes the replicas of another shard, the **witness**, fetch that shard's slices from a follower and store them as
+[**hints**](../crates/folkring-wire/src/hints.rs). A hint on two replicas makes its transactions stable, so the feed, the reads and the other shards
+continue. It does not acknowledge them. The hints are extended four times per `revision_retention_ms`, so a recovery can
+complete a shard that has been down for any time. While replicas copy data, they are extended every `stream_timeout_ms`, because a copy has no earlier log.
+A replica deletes them when the lagging shard has caught up. If a shard stores no hint for a second, the leader turns to another, preferably in another storage group.
+While no transaction waits, that timeout is a quarter of `revision_retention_ms`. The sequencers of a striped cluster have no transactions, so they copy the hints from the witness,
+and the lagging shard catches up from those copies.
+
+A replaced replica deletes its log and its hints. Unless it is dead, it therefore stays until every other shard has synced, or has hints of, its transactions up to the successor's
+copy and the stable revision. A successor that has waited a second for that receives the hints itself.
+
+If two log servers and the proxy lose an ordered body, a replica that lacks its entry copies a peer or [reads its machine log](../crates/folkring-shard/src/machine_log_suffix.rs).
+If neither has the entry, the shard cannot follow the log. The leader then
+[runs the same recovery](../crates/folkring-sequencer/src/stalled_log.rs), which reads no body.
+
+1. When neither the stable revision nor any shard behind it has advanced for `replacement_delay_ms`, and at least five times `health_timeout_ms`, it makes a dry run. It does not while more than a quarter of the machines are silent.
+   `accept-surviving-disks` starts this step after only `health_timeout_ms`, and regardless of silent machines.
+2. If the dry run succeeds and the log still stalls, a map *seals* the log. No leader of a sealed log counts further reports, so no write becomes durable or stable after the survey.
+3. The leader, or any successor, repeats the recovery until the new generation starts.

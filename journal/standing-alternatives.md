@@ -139,3 +139,32 @@ stays because it also finds the leader and breaks cycles of relays. A validation
 - A proxy that hears no leader first counted as slow. An idle standby notices a dead leader up to 125 ms later, so gateways copied their backlog during takeovers.
 - A standby's rejections first counted as answers, and the active gateway's did not. A stall of 1.5 s then moved 96 clients 143 times.
 - A subscriber whose preferred source was constantly late kept both subscriptions for good, because comparisons paused while it had two.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+A machine can stall, or be alive but slow, which no timeout detects. So clients, gateways and subscribers each keep a connected *standby* beside their
+current gateway, proxy or log source, and follow [one rule](../crates/folkring-route/src/lib.rs).
+
+1. An answer is **late** after the usual wait plus four mean deviations. The sender then probes all of its routes.
+2. If a standby wins that probe, the sender **hedges**: it uses the standby as well, for at most a tenth of its traffic, and the first answer counts.
+   A stall of the leader or an overload delays all routes alike, and so causes no copies.
+3. The sender **moves** if the standby answers while the current route stays silent for `proxy_timeout_ms` (300), or until that budget is used up. It also moves if
+   periodic probes show a delay that stays above 1.5 times the standby's plus `slow_route_margin_ms` (2). A large excess is detected within a second, and a small one within several.
+4. It **returns** to its preferred route once that is as fast. After a slow spell it waits 10 s, and twice as long each time.
+
+The senders of a saturated node leave it a few at a time, so that they do not saturate their standbys. If all machines are slow or far apart, nothing changes.
+
+| Slow node | Response |
+|---|---|
+| Leader | The sequencers compare their round trips, and the leader hands over to a faster follower. That pauses clearing for a few round trips. A leader that stalls, or whose messages become more than about 40 ms late, is [taken over](../docs/sequencer.md#takeovers) at once. |
+| Two followers | Among five sequencers, a majority hides one slow follower. When two are slow, the controller moves the slower one to a spare machine, provided that the leader has the CPU time to send it the log. |
+| Proxy | Its gateways hedge their batches and move. A proxy that hears no leader is no standby. |
+| Relay, follower or log server | Its subscribers also subscribe at a standby, and send their reports through that. Those of a storage relay never move for good. |
+| Write gateway | Its [clients](../docs/clients.md#late-writes) hedge their writes and move. |
+| Storage machine | None is needed, because the other two zones form the majority. |
+
+Each node also estimates the delay that it causes itself, from how late it reads the log, from its machine's lost packets and from the CPU time
+that its hypervisor steals. If that estimate is high, the controller gives the job of a write gateway or an active proxy to a spare, and moves
+relays and proxies to other machines unless the leader is saturated. A proxy or leader also stops waiting for the batches of a sender that is late in most ticks.

@@ -105,3 +105,32 @@ A log server builds whole entries for a catch-up read, although a replica needs 
 [another page](wide-scenarios.md) has the overload scenarios that fail with stripes.
 
 The number of collectors and the choice of a proxy's stripe [have since changed](scale-twenty.md).
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+1. The proxy sends its batch, now called a **body**, to the three servers of its stripe, and names one of them as the **carrier**.
+2. When any two have synced the body, the carrier sends the leader its **keys**: [only what the certifier reads](thin-leader.md#the-rules-in-detail). All bodies of a tick share one message.
+3. The leader certifies the keys by the same rules as inline candidates. Its entry is an **order**, which names each body by its hash and states the outcomes.
+4. Each log server builds its stripe's **part** of the entry from the order and the bodies. A **consumer**, such as a machine log, subscribes to one server of
+   each stripe and merges the parts. It waits only for the stripes that have transactions in that entry. The nodes below it see an ordinary log.
+5. The verdicts return through the carrier, and the write is acknowledged by the same rule as on the inline path.
+
+The proxies divide themselves among the stripes by their numbers of write gateways. In each zone, two log servers merge the machine logs' reports for the leader.
+
+The path costs one more sync and three more hops, so it pays only under high load. Reads, and a proxy's first batch after a pause, stay inline.
+
+| Slow or lost | What happens |
+|---|---|
+| One log server's disk | Nothing waits for it. |
+| The carrier | The proxy names another server of the stripe for the late bodies, and then for all. The leader certifies a batch once, and answers each copy. |
+| Two or three servers of a stripe | The proxy stores its bodies on another stripe, or without one sends them inline. |
+| The source of a part | The consumer subscribes to that stripe's server in another zone. |
+| Both servers that synced an ordered body | The proxy keeps each body until its entry is [stable](../docs/sequencer.md#stable-revisions), and any log server can fetch it from there. |
+
+A sequencer's disk has only orders, so it passes each catch-up read to a log server, which adds the bodies of all stripes. A log server deletes a body when the leader has
+truncated every entry that can name it. To bound those entries, the leader refuses a body that is older than about three health intervals, its **horizon**.
+
+A log server cannot tell whether its disk is old. After each start it compares the retained orders with its disk, and copies the missing bodies from its peers. It is healthy once it has done that
+and the horizon has passed its start, and serves meanwhile.

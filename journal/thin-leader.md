@@ -134,3 +134,29 @@ Adoptions have only unit tests, and so has the guard against a sequence number t
 - **That the positions of a batch make a check of its revisions unnecessary.** They do for a proxy. But the role driver's candidates name uncommitted revisions, and after an election they stopped the new
   leader at an assertion. The window now also returns a validation that is beyond the log.
 - **That a batch can be forgotten after the proxy's timeout.** A scenario holds a batch for ten seconds, and then expects it to commit. Dropping it is safe, but the leader now keeps the last 32 of each proxy regardless of age.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+A batch reaches the leader either whole or, if its candidates are stored on a stripe as a *body*, as [keys](../crates/folkring-keys/src/keys.rs).
+The same [rules](../crates/folkring-certifier/src/rules.rs) decide both. The keys hold a fingerprint of each request id and the whole id of each offer.
+
+| Candidate | What else its keys hold |
+|---|---|
+| A post, or a put that creates an offer | Nothing |
+| An `EXACT` loop | The filled quantity after each leg, because any newer write rejects it |
+| A `SAME_TERMS` loop, a fill, a cancel or an expiry; a post or a loop with an offer that expires within 10 s | The validated states and the operations |
+| An edit, or a put on an existing offer | Also the wants and the client reference that it sets, which a concurrent write inherits |
+
+The leader states its decisions as **outcomes**. A candidate that commits against its validated states takes no byte. For any other, they hold
+the decision and the newer states. The proxy derives the verdicts from its candidates and the outcomes, and a log server derives the transactions.
+An entry with bodies is an *order*, which holds their names and outcomes. It only marks a candidate that takes no revision, in about one byte,
+because the cause matters to the proxy alone.
+
+The leader certifies a batch once, and only in the term that the batch names. A copy that arrives through another log server, or directly, gets the same reply.
+In these cases it refuses the whole batch, and the proxy starts its requests again:
+
+- The batch's map lacks a halt, a suspension, a quota or a revocation that the leader has proposed.
+- The body's stripe is not open, or one of the two log servers that have synced it has left the map.
+- The body is older than the leader's term or than three health intervals. This *horizon* lets log servers delete the bodies that were never ordered.
