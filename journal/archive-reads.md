@@ -45,3 +45,10 @@ read until `request_timeout_ms` if its client has disconnected.
 The tests are `hundreds_of_archived_lookups_finish_without_being_repeated`, `search_keeps_its_progress_beside_many_others_and_across_uploads`
 and `archive_serves_the_oldest_and_newest_queries_first_and_none_that_was_cancelled_or_timed_out`. The shard tests' helper had hidden the
 problem, because it sent archived checks 32 at a time with 30 attempts each. It now sends all at once, with ten attempts, and lets the archive's jobs end in between.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+A replica reads the archive on four threads of low priority, and caches 16 MiB of it. Short reads pass long searches, and the next attempt
+of a read that has timed out continues its search. Beyond 128 waiting reads or 1,024 waiting retries at one replica, the others wait for room.

@@ -30,3 +30,16 @@ then validate a cancel whose offer another had deleted, and the latter answered 
 candidate carries a lower bound of its offer's closing time, and the certifier repeats the validation if the horizon
 has passed that bound. Every cancel that refers to an offer therefore precedes the entry that hides the offer, which
 makes both extra rules unnecessary. The cost is 6 bytes per cancel between proxy and leader.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+With `fill_retention_ms` set, reads omit an offer that closed longer ago, and a new write to it is rejected with
+`OFFER_NOT_FOUND`. A retry still returns its original result. Space is freed after the longer of this and
+`id_retention_ms`, plus up to an eighth. The leader applies its value and logs the resulting time for all replicas, so
+raising the value does not restore what has already expired.
+
+Listings omit expired fills. The fill stream never skips one: it gives `REVISION_EXPIRED` once the fill or its offer is gone. The logged time advances
+in steps of 1/64 of the value, and of at least a second. Once it is set, `/v1/fills` lists in revision order and has all legs of a loop on
+one page, even if they exceed `page_size`. A loop that expires during the listing may be omitted.

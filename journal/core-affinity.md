@@ -100,3 +100,9 @@ differences below are upper bounds. The runs had 300,000 offers and lasted 7 s, 
   At high rates a run is invalid without it.
 - **The nodes stay pinned.** Unpinning them gains up to a quarter in the emulation, but next to real-time threads it tripled the tail at scale 8. We did not build a rule that unpins while time is stolen, because
   we could not test it against a real hypervisor. A cluster on several hosts pins nothing.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+On a large host (32 cores for the defaults), each node of a local cluster other than a shard replica is pinned to a core, which it leaves while another program competes for it.

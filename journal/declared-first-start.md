@@ -32,3 +32,30 @@ zones from the scheduled pods. A Service with a virtual address would also selec
 
 No container engine was available. `tools/kubernetes_check` runs the files' commands with bubblewrap, in under a minute. A real API server, scheduler and controller manager of
 Kubernetes 1.34, with seven nodes that existed only as objects, placed three pods and then six evenly in three zones, and refused a second eviction.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+On a replacement disk, `--initialize` changes nothing as long as another sequencer answers. If none answers, the cluster treats the empty disk as an older copy, which is safe for only one sequencer at a time. A new cluster
+waits for three of three sequencers, or four of five, because fewer cannot rule out that one of them was initialized twice.
+
+With `--await-bootstrap`:
+
+| What it finds | What it does |
+|---|---|
+| `cluster bootstrap` permits its volume | Starts as part of a new cluster |
+| Another machine has a leader or data | Starts as a replacement, which catches up before it votes or answers |
+| Neither | Keeps waiting, and is not ready |
+
+`cluster bootstrap` waits until all those machines run. It records their volumes in the directory's `bootstrap.json`, permits only these,
+and returns when the cluster has a leader. It can be repeated after an interruption, and does nothing once the cluster has started. So if every machine loses its
+volume, they all wait until you bring the volumes back or [restore a backup](../docs/backup.md). They never form an empty cluster.
+
+[`tools/kubernetes_check`](../tools/kubernetes_check) validates the manifest against the schema of Kubernetes 1.37. It reads the commands, variables, users, mounts and
+probes from the two files, and runs each pod in Linux namespaces of its own, with a read-only root. It covers the first start, a rolling replacement that waits for the probe,
+new IP addresses, empty volumes, added machines, the loss of all volumes, and a restore.
+
+The manifest was also applied once to a real control plane of Kubernetes 1.34, whose nodes had no kubelet. That covered the `restricted` Pod Security level, the spread over zones,
+the disruption budget, `list_hosts` and the Secret's creation. No container engine or kubelet has run these files. So the image's build, `kubectl exec`, the cluster's DNS, zonal volumes,
+resource limits and the seccomp profile are untested.

@@ -101,3 +101,35 @@ Commit b4e957c ran scale 1 for 720 s on 30 servers, with two shards, MinIO and `
 | History check | 69.9 million requests, no violation |
 
 The run counts as invalid, because two generators raised the p99 send delay to 2.4 ms.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+A machine keeps the directory of a removed node for an hour, or until it receives a new replica or sequencer. After a recovery of the
+sequencers' log, it may keep the directory for the whole hour.
+
+The storage nodes [write several times as many bytes](write-volume.md) as they keep. A replica
+keeps its newest history in memory until it has about 50 MB for one file, and after a restart recovers it from its log.
+
+With less than four times `disk_reserve_bytes` free, a replica stops merging its history files. With less than the
+reserve itself, it reports a full disk, and its shard accepts only cancels and expiries unless its other two replicas are current and have space.
+
+One replica of each shard uploads its history, up to 128 MiB at a time. It checks the entries against the hash that all
+three replicas agree on, and reads every object back. A replica removes its oldest files only after that, and only when
+they approach its share of `local_history_bytes`. That limit holds if it is enough for at least seven minutes of history.
+
+An unmounted file system counts as an outage. A replica never creates the archive's directory, and writes only where it finds
+its previous upload, or in a local cluster the object `history-1/probe` that `--archive` created. On several hosts, a shard's first
+upload counts once another machine has read it. Before that, the replicas write and read small test objects, so `folkring cluster status` reports
+a location that is missing, read-only or not shared within seconds.
+
+Every 10 s the replicas of a shard compare a hash of their open and closed offers, fills, receipts, and results of ids
+that are not UUIDv7. With `fill_retention_ms`, it omits what is within about six days of deletion.
+
+Each replica also rereads its history files at about 50 GB per day, and pauses for ten minutes between passes. It verifies
+the checksums, and that the entries add up to that hash. A replica that finds damage logs it, waits until both peers are
+working, and then rebuilds itself from one of them. It keeps the damaged files until the copy is complete, unless less than four times
+`disk_reserve_bytes` is free.
+
+`shard_history_buffered_bytes` is the part of the history that is still in memory. After a copy or a restart, `shard_first_complete_revision` is the revision before which a replica lacks retained versions.

@@ -54,3 +54,10 @@ handshakes in four runs, against 4,100 in one shorter run afterwards. A ping thr
 host's load differed between those runs. The cost of a balancer on a quiet host is unmeasured.
 
 A key rotation behind nginx, with a reload after each step, failed none of 119 posts.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+A cluster has up to 32 TLS names. Added machines get them too, and a key rotation keeps them. No node accepts `balancer.pem` on a link. haproxy notices a failed gateway by `/healthz` within about 1 s, or 5 s if it hangs.
+nginx holds a response's headers until its first message.

@@ -63,3 +63,36 @@ Reading found one real gap, which needs an old disk: a surviving log continued a
 Two explanations remain. A move takes at least `revision_retention_ms`, and [longer after a restart](promise-check.md), so it can look lost. And the controller silently drops a move whose destination has a full disk.
 
 **Tests.** The scenarios in `recovery/lost_logs/replaced_replicas.rs`, and on real processes `absent_machine_stops_the_command_until_it_is_declared_lost_and_then_returns_empty`.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+Declaring a machine lost gives up its data, as does starting it with an empty directory. Acknowledged writes that only such machines had are dropped.
+The replicas, the machine log and the sequencer of a lost machine get new node ids, and the controller replaces them as for any machine that stays down.
+If the machine returns, it joins as an empty one and deletes its old data. Otherwise remove it with `remove-machine`.
+Switch off a machine that is only cut off before you declare it lost. Such machines cannot learn of the recovery, and with a majority of the old sequencers they can answer reads from the old book.
+
+A change of machines or a slot move is acknowledged without the shards while none of them has a majority. It is lost if only lost or emptied machines had its map, so check
+`cluster status` after such a command. A revocation always waits for a shard.
+
+If no machine is lost, every sequencer and replica runs, a majority of the sequencers have their logs and no shard is ahead of them, the log simply continues.
+Otherwise the command copies each loop that only some of its shards have to the others, drops the unacknowledged writes that depend on a lost one, and starts a new *log generation*.
+Revisions then skip at least 2^32 values, and earlier
+feed positions give `REVISION_EXPIRED`, so subscribers and `backup --follow` take a new snapshot. Offer ids, request ids and receipt
+positions stay valid. A single node that was down on a running machine catches up by itself.
+
+In the following cases the command changes nothing and gives the reason. Start the missing nodes with their disks, or
+[restore a backup](../docs/backup.md).
+
+- A machine neither answers nor is declared lost, or `--lost-machine` names one that answers.
+- Only one sequencer runs, or only two of five while fewer than two of the others are declared lost.
+- A replica on a running machine does not answer, and its shard lacks two intact replicas. One that may just have replaced another counts only when its shard has applied the newest map.
+- Full disks leave no shard two running replicas that can write, and a new log generation is needed. Free some space.
+- No replica of a shard has any data, and a new log generation is needed.
+
+The command also refuses in two cases that are [known issues](../README.md#known-issues):
+
+- A shard lags, and neither the other shards' logs nor any [hints](../docs/sequencer.md#stable-revisions) list the loops that it lacks. That needs a time
+  without hints, as under release 0.2.0, or a shard whose three replicas all lose their logs between two hints.
+- A shard missed an earlier recovery by release 0.2.0, and one of its replicas is absent or empty, or the logs cannot prove that no loop would be partial.

@@ -47,3 +47,16 @@ A restored cluster has a new archive, so its first restore took the next number,
 Each generation gets an eighth of the remaining numbers. That permits 32 restores of the original and a chain of 31. A half
 permitted 128, but would end a history after 8. Clusters of one generation share the next one's numbers and start far apart in
 them, so the restores of epochs 1 and 2 differ until one has had more than ten. Beyond that the random start separates them.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+- Two archives of one cluster do not see each other's records, so `restore` also records each number on its own host, under
+  `~/.local/state/folkring/restores` (or `$XDG_STATE_HOME`), and reuses one only after all others. That record also covers
+  the clusters that were restored on the host. Once one of their archives was restored, a restore of an earlier archive takes
+  a number of that later level too, so that its revisions are higher.
+- Restores by different users, on different hosts or without a writable home directory share no record. They can get the same
+  number, or a later one a lower number, unless you pass an `--epoch` above all earlier ones.
+  Each restore also starts at a random revision within its epoch. Two such clusters share a revision with a
+  probability of one in a million after a million transactions each, and one in a thousand after a billion.

@@ -41,3 +41,29 @@ only with the credentials, so that a rehearsal does not send its clients to the 
 ## Open
 
 A cluster that was restored with kept credentials for a rehearsal issues tokens that the original accepts, and that the original can revoke only by id. The manual says to rehearse without the option.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+`production` is the lost cluster's directory, or a copy of it with `secrets/` and `bundle/`. The restored cluster accepts its tokens and has
+its certificate authority, so clients keep their token files and `ca.pem`. It also keeps the [public endpoint and the TLS names](../docs/deployment.md#load-balancers)
+unless you pass those options, and a key rotation that was in progress continues. If the archive has no settings, those of that directory apply.
+The command refuses a copy from before a key rotation that the archive shows as finished.
+
+| Source | Has |
+|---|---|
+| The archive | Every revocation up to the last backup, whatever its revision |
+| The directory | Every revocation up to the last `token revoke`, `token create` or `cluster status` that ran with that copy |
+| The old cluster's machines that still run and answer | Every revocation that they have received |
+
+A revocation that none of them has is lost, so repeat any that you made through the API or another directory after the last backup.
+Revoking a subject covers its tokens from both clusters.
+
+**Every machine of the old cluster counts as removed.** The new machines get higher ids, which start at a multiple of 10,000 that the command
+prints as `first_machine_id`. If that is 10000, the third host is machine 10002, with `restored/machine-10002` and `machine-10002.pem`. Nodes
+refuse the certificates with lower ids, and so does a client once it has reached the restored cluster. You can reuse a host
+with an empty data directory and the new bundle. A local cluster has no certificates, and keeps the ids from 0.
+
+Running clients continue by themselves if one of their endpoints leads to the restored cluster. Their books download a new snapshot,
+and a feed reports `REVISION_EXPIRED`. `backup --follow` exits, because the restored cluster needs a new location.

@@ -93,3 +93,10 @@ share of the rate. No write waits for that exchange.
 
 A gateway or a proxy rejects a stale write without asking the leader only within a second of a request whose reply proved that it knew every revocation.
 A revocation is acknowledged after that second.
+
+Revoking a subject revokes every token that was created for it so far. To issue a new token for that subject, run `token create` on a host
+that reaches the sequencers. The command asks them for the latest revocation and records it in the token, which proves without a clock that
+the token is the newer of the two. It prints a warning if their leader does not answer.
+
+A gateway that reaches no leader cannot tell whether a token was revoked meanwhile. It shows no statistics, but still shows the cluster's [health](../docs/monitoring.md#without-a-leader),
+the list of gateways and `/v1/identity` to every token that it does not know to be revoked.

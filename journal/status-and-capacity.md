@@ -55,3 +55,13 @@ input removes, so a late response has nowhere to appear.
 
 Prometheus 2.34 answered our first discovery configuration with 401 errors, although the same token worked with `curl`.
 `authorization` within `http_sd_configs` needed an explicit `type: Bearer` there.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+A machine forecasts when its disk will be full once it has run for 20 minutes, and looks up to three weeks ahead once it has run for a day. Space that a merge takes and returns does not count as growth.
+Above 32 machines, the health of machines without a sequencer is unknown while there is no leader, and the fleets' sums are a few seconds old.
+
+A supervisor restarts a node after 50 ms, and backs off to 2 s. A node whose reads fail recovers from its peers if the error persists for about 5 s while new files are readable and the other nodes with its data are healthy.
+Otherwise it keeps its files and tries again. `cluster stop` waits up to 8 s for all sequencers to be healthy, so that any one machine's directory can be emptied afterwards.

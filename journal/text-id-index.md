@@ -62,3 +62,21 @@ Not built: concurrent probes, so a replica's rate of new ids is bounded by its d
 would need less free space.
 
 On 24 cores of the same machine, with a load average of about 20, commit 0b20124 passed that workload with a cleared p50 of 6.5 ms and a p99 of 15.4 ms.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+With `id_filter_bytes=150000`, which holds less than a tenth of its ids, `folkring bench --text-ids --feed-count 8` at scale 1 has a cleared
+p99 of 6.4 ms on [one large machine](../docs/performance.md), in one run of 20 s at commit `821e3bb`. That index fits the page cache.
+
+- A merge rewrites the index, which doubles its size until the next checkpoint. Keep twice a machine's
+  `shard_id_index_bytes` free. With less, the index stays in more files, and a new id costs a read in each.
+- Merges write more as the index grows. By calculation, each id has been written about 20 times when a shard has
+  400 million, and about 40 times at 10 billion.
+
+A replica finds an open [keyed offer](../docs/concepts.md#keyed-offers) in memory. When the offer closes, an entry of about 22 bytes in the same
+index records its key. Such entries count toward `id_filter_bytes` and `shard_id_index_bytes`, and are never archived or deleted. The filters show
+that a key is new without a disk read. A put that finds a closed key reads the index, and unless it reopens the key, also the closed offer. Only that
+last read can need the archive. Each [late cancel](../docs/concepts.md#keyed-offers) of a keyed offer adds one more entry, for which a put with
+`reopen_unless_cancelled` searches before it reopens the key.

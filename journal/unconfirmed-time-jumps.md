@@ -65,3 +65,32 @@ the morning and waits for `healthy` would have waited an hour for nothing.
 - A start that is less than an hour ahead counts as downtime, as does a wrong time that lasts for an hour. A restored cluster has no earlier time to compare with.
 - An offer that is posted or edited during a wrong jump, with an expiry just beyond its end, closes by the wrong time.
 - If all clocks step back for over a minute during a mass expiry, the offers that are still open can be filled again until the clocks are corrected, like all others that expire meanwhile.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+| Event | Effect | Recovery |
+|---|---|---|
+| The sequencers start with clocks that are at most an hour ahead. | That counts as downtime, so offers expire. | Correct the clocks. |
+| They start with clocks that are further ahead, or after longer downtime. | A *jump* begins, and the cluster's time follows the clocks at once. | None after downtime. Otherwise correct the clocks. |
+| A new or restored cluster first starts with clocks that are ahead. | It has no earlier time to compare with, so offers expire by those clocks. | Correct the clocks. |
+| The clocks step forward by more than 5 s while the sequencers run. | A jump begins. The cluster's time follows when the jump is confirmed, or at once if it was set back from there. | Correct the clocks if they are wrong. |
+| The clocks step back. | The cluster's time stands still, so offers expire late. After a minute it is set back to the clocks. | Correct the clocks. After that minute, the correction is a jump. |
+
+During a jump the cluster serves, but an offer that has expired only by the new time stays `OPEN`. Its owner can cancel it, and any other write to it is `REFUSED`
+with `EXPIRY_UNCONFIRMED`. An offer that is posted or edited during the jump, with an expiry after the jump's end, expires by the cluster's time. The [metrics](../docs/monitoring.md)
+show every jump, and `cluster status` and the console report a problem while an offer waits for it. A jump survives failovers and restarts, and ends in one of two ways:
+
+- The clocks are corrected. The cluster's time returns at once, and those offers can be filled again.
+- It is confirmed, and those offers expire for good. That happens after an hour or ten times the jump's size, whichever is shorter, or at once with
+  `folkring cluster confirm-time`. A later correction of the clocks still restores the cluster's time, within a minute.
+
+A jump does not delete request ids or fills at once. Their age ignores the jump until the new time has lasted for their retention period,
+or for 24 hours if that is shorter, even if the jump is confirmed.
+
+When the cluster's time is set back, `committed_at` decreases, so order records by revision. No expired offer reopens,
+and no id is executed twice. With `fill_retention_ms`, nothing that has expired returns. If the ages of fills already include the time that is
+taken back, deletion pauses until the clocks reach that time again, so no new fill is deleted early. To end a long pause, [back up and restore](../docs/backup.md) the cluster.
+
+`cluster status` reports a sequencer whose clock is more than 5 s from the cluster's time, and any machine whose clock is more than 60 s from the median of all machines.
