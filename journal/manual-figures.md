@@ -56,7 +56,7 @@ A cleared loop at scale 1 spent these mean times in its stages:
 
 ## The simulator at `4ebeebf`
 
-The [manual](../docs/simulator.md#traffic) explains the commands and the cells.
+[The later figures](#the-simulators-later-figures) explain the commands and the cells.
 
 | Role | Messages/s, scale 1 | Messages/s, scale 10 | MB/s, scale 10 |
 |---|---|---|---|
@@ -80,3 +80,59 @@ With `--text-ids --feed-count 8 --set id_filter_bytes=150000`, an earlier manual
 
 The [solver's time until it is idle](solver-search.md#threads), the [bytes written](write-volume.md) and [stored](history-archive.md) per transaction, and the
 [bytes per cached offer](proxy-cache.md) were not measured again. The manual keeps the last two as planning values.
+
+## The simulator's later figures
+
+All figures are simulated, with commit `821e3bb`. **Of the 100,000 seeds from 90,000,000 on, 14 failed at that commit**, and the
+[journal](simulator.md#one-hundred-thousand-seeds) lists them. Their causes are fixed, and six of them were in the simulator itself.
+Commit `f808585` passes the first 10,250 of those seeds, and as many from 140,000,000 on.
+
+Simulated nodes have no CPU load from which to derive a tick, so the following runs fix it at
+10 ms, or at 14 ms from 300 machines on. A shorter tick raises the message rates in proportion.
+
+### Traffic
+
+`budget --machines 1000` gives the following for the busiest machine of each role, in both directions. Each cell has
+the steady value, then that in the second second after the failures. The budget is 4,000 messages and 100 MB per second.
+
+| Role | Messages/s, scale 1 | Messages/s, scale 10 | MB/s, scale 10 |
+|---|---|---|---|
+| Proxy | 1,977; 1,983 | 1,995; 2,140 | 15; 19 |
+| Sequencer | 2,841; 2,634 | 2,915; 2,790 | 44; 47 |
+| Storage relay | 1,478; 1,518 | 1,747; 1,804 | 42; 46 |
+| Zone relay | 364; 425 | 427; 428 | 32; 35 |
+| Feed relay | 465; 583 | 544; 712 | 35; 54 |
+| Storage machine | 823; 1,117 | 868; 1,166 | 4; 5 |
+| Gateway, without clients | 250; 247 | 260; 297 | 8; 10 |
+
+`--seed` selects other failures. The tests assert both budgets for every role: on 100 machines at scale 1 with a tick of 5 ms, on
+1,000 at scale 0.1, and on 1,000 at scale 1 after a zone has lost its first zone relay and a third of its storage machines.
+`cargo test -p folkring-sim -- --ignored scale_ten` does so at scale 10. The simulated book is small, so its log has about
+a quarter fewer bytes than a real one.
+
+### Failover
+
+Median and maximum time in ms since the leader and 5% of the machines failed. A network hop takes 0.6 to 2.5 ms.
+
+```sh
+folkring-sim failover SIGNAL --machines 100 --scale 0.1 --seed-count 30
+folkring-sim failover SIGNAL --machines 650 --scale 0.65 --seed-count 10 --connection-delay-ms 200
+```
+
+| Stage | 100, `reset` | 100, `silence` | 650, `reset` | 650, `silence` |
+|---|---|---|---|---|
+| The new leader commits | 23; 30 | 68; 73 | 23; 27 | 77; 82 |
+| First acknowledgement | 48; 99 | 93; 103 | 67; 93 | 111; 115 |
+| Every feed has resumed | 99; 119 | 111; 123 | 123; 132 | 137; 141 |
+| Last result that took over 125 ms | None; 135 | None; 159 | 136; 199 | 171; 202 |
+
+This table is from commit `be7ae94`. The tests require every stage within 400 ms. Real machines also need CPU time for the backlog.
+
+In three runs of ten, one machine is broken indefinitely after the last fault, and writes to every shard and a snapshot must still succeed. After each poll, a sample of a cache's answers must match the committed log.
+Otherwise synced data is destroyed on only one machine until the cluster is healthy again. Sequencers may wait for an
+operator in two cases, and only if a status names the sequencer whose disk the simulator damaged:
+
+| One sequencer has lost its log, and | The simulator requires recovery after it has |
+|---|---|
+| Another has restarted | Sent `accept-surviving-disks` |
+| Another of three is on the broken machine; the loss was earlier corruption, found late | Repaired that machine |

@@ -74,3 +74,22 @@ A script compared every link, anchor, option and identifier in the manual with t
 removed setting still occurs in the source, in the list of names that an old bundle may contain. Only reading found them.
 
 The same model wrote the new text after it had read the source, so no second newcomer has tested it.
+
+## The rewrite for release 0.3.0
+
+The wide path, the controls and some 200 bug fixes had each added their sentences, until the twelve pages on internals and operations had 27,700 words. Every term was now defined, but a reader met the exceptions before the rule.
+Architecture reached the wide path after 300 lines, and had no example of it.
+
+This time we took the option that we had rejected above, with one restriction: a limit or a step that an operator needs stays in the manual. Each page begins with its task, and states the few rules from which its cases follow.
+The timers, thresholds and rare branches moved to the matching entries of this journal, under the heading "The rules in detail", and to [format-history](format-history.md).
+
+| Page | The rule that replaced a list |
+|---|---|
+| Architecture | Four rules make the design safe, and the same loop and crash go through both paths. |
+| Sequencer | A successor joins, catches up, and only then replaces the old node. |
+| Operations | A majority is enough, a returning node catches up first, and a restarted sequencer cannot know that its disk is current. |
+| Operations, on clocks | Neither an expiry nor a fill can be undone, so during a jump the cluster does neither. |
+| Backup | A restore never gives less than was asked for, and creates a new cluster with the old data. |
+| Restarts | Stop a machine only while all others are ready. |
+
+The commands of the operations, backup, history and monitoring pages ran on local clusters and on three loopback hosts, with commit `63c583f4`. A model wrote the text and ran them.
