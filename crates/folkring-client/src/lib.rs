@@ -3,6 +3,10 @@
 //! [`Client`] does the I/O. The decisions are in [`folkring_client_core`], which does none, so that the
 //! simulator drives the same code.
 
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/clients.md")]
+struct ManualExamples;
+
 mod book_follower;
 mod client;
 mod conduct;
