@@ -1,6 +1,6 @@
 """Compares what an old and a new release read from the old one's cluster, backup and history archive.
 
-Usage: python3 -m tools.check_stored_data OLD_BINARY NEW_BINARY [--scale X]
+Usage: python3 -m tools.check_stored_data OLD_BINARY NEW_BINARY [--scale X] [-- START_OPTIONS]
 
 The old release runs a workload with `backup --follow`, and then stops cleanly or loses its power. Each
 release opens its own copy of the files, and restores the backup. Offers, fills and receipts must be equal.
@@ -28,7 +28,7 @@ LOAD_DURATION_S = 10
 LOOKUP_SIZE = 2_000
 # These limits produce checkpoints and history runs within the load's duration.
 SETTINGS = ["shard_checkpoint_log_bytes=262144", "shard_memtable_bytes=131072"]
-ARCHIVE_SETTINGS = ["revision_retention_ms=5000", "replica_log_bytes=131072", "local_history_bytes=1"]
+ARCHIVE_SETTINGS = ["revision_retention_ms=20000", "replica_log_bytes=131072", "local_history_bytes=1"]
 VERSION_FIELDS = {"offers": "version", "fills": "revision", "receipts": "revision"}
 
 
@@ -153,11 +153,12 @@ def check_restores(old: LocalCluster, new: LocalCluster, offer_ids: set[str]) ->
             location = shutil.copytree(old.directory / "backup", restored.directory / "backup")
             result = restored.run_command("restore", location, *options)
             restored.run_command("cluster", "start")
-            states.append(read_state(restored, offer_ids))
+            # The cluster's own revision is the start of a new epoch, which differs between restores.
+            states.append(State(int(result["revision"]), read_state(restored, offer_ids).tables))
             hashes.append((result["revision"], result["state_hash"]))
     assert hashes[0] == hashes[1], hashes
     assert_equal_states(states[1], states[0], states[0].revision)
-    return State(int(hashes[1][0]), states[1].tables)
+    return states[1]
 
 
 def check_requests(new: LocalCluster, recorder: Recorder, tokens: list[tuple[str, int]]) -> None:
@@ -175,13 +176,13 @@ def check_requests(new: LocalCluster, recorder: Recorder, tokens: list[tuple[str
 
 
 def check_stored_data(
-    old: LocalCluster, new: LocalCluster, scale: float, has_archive: bool, is_crash: bool
+    old: LocalCluster, new: LocalCluster, arguments: argparse.Namespace, has_archive: bool, is_crash: bool
 ) -> str:
     options = [f"--set={setting}" for setting in SETTINGS + ARCHIVE_SETTINGS * has_archive]
     options += [f"--archive={old.directory / 'history'}"] * has_archive
-    old.run_command("cluster", "start", "--shards=2", "--fault-injection", *options)
+    old.run_command("cluster", "start", "--shards=2", "--fault-injection", *options, *arguments.start_options)
     tokens = create_tokens(old)
-    recorder, offer_ids = run_workload(old, scale, has_archive, is_crash)
+    recorder, offer_ids = run_workload(old, arguments.scale, has_archive, is_crash)
     last_revision = max(int(result["revision"]) for _, _, result in recorder.writes)
     restored = check_restores(old, new, offer_ids)
     offer_ids |= {offer_id for offer_id, _ in restored.tables["offers"]}
@@ -222,12 +223,13 @@ def main() -> None:
     parser.add_argument("old_binary", type=Path)
     parser.add_argument("new_binary", type=Path)
     parser.add_argument("--scale", type=float, default=0.02, help="of the benchmark's base workload")
-    arguments = parser.parse_args()
+    parser.add_argument("start_options", nargs="*", help="such as: -- --machines 14")
+    arguments = parser.parse_intermixed_args()
     supports_archive = b"--archive" in subprocess.check_output([arguments.old_binary, "restore", "--help"])
     for has_archive, is_crash in itertools.product([False, True][: 1 + supports_archive], [False, True]):
         with create_cluster_directory(arguments.new_binary) as new:
             old = LocalCluster(arguments.old_binary.absolute(), new.directory)
-            summary = check_stored_data(old, new, arguments.scale, has_archive, is_crash)
+            summary = check_stored_data(old, new, arguments, has_archive, is_crash)
         title = ("Power loss" if is_crash else "Clean stop") + " with a history archive" * has_archive
         print(f"{title}: {summary}", flush=True)
 

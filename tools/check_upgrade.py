@@ -192,25 +192,28 @@ def check_upgrade(old: LocalCluster, new: LocalCluster, offer_count: int) -> Non
     print(
         f"Writes paused for {pause_s:.1f} s, with {offer_count} open offers and {loop_count} cleared loops."
     )
+    is_release_0_1_0 = old_version == RELEASE_0_1_0_BACKUP_VERSION
+    if is_release_0_1_0:
+        # That command line finds no gateways in an upgraded directory.
+        old.options = ("--endpoint", recorder.api.endpoint)
     for path, body, result in recorder.writes:
         assert recorder.api.send_request(path, body) == result
     for _, body, *_ in recorder.writes + recorder.unresolved_writes:
         recorder.api.send_request(f"/v1/members/{body['member_id']}/cancel-all", {"request_id": "cancel"})
     assert set(export_state(old)) == expected
+    new.run_command("cluster", "finalize-upgrade")
     check_client_commands(old, 12 + 2 * offer_count)
     check_widening(old, new, 102 + 2 * offer_count)
     check_backups(old, new, old.directory / "first-backup")
 
     new.run_command("cluster", "stop")
     expected_files = read_machine_files(new.directory)
-    is_release_0_1_0 = old_version == RELEASE_0_1_0_BACKUP_VERSION
-    expect_failure(
-        old,
-        "belongs to cluster 00000000-" if is_release_0_1_0 else "which this release does not support",
-        "cluster",
-        "start",
-    )
-    old.run_command("cluster", "stop")
+    old.options = ()
+    if is_release_0_1_0:
+        expect_failure(old, "is not in the cluster map", "machine", "--machine-id=0")
+    else:
+        expect_failure(old, "which this release does not support", "cluster", "start")
+        old.run_command("cluster", "stop")
     changed_paths = {path for path, _ in read_machine_files(new.directory).items() ^ expected_files.items()}
     assert not changed_paths, f"the old server changed {changed_paths}"
     print("The old command line works, and the old server refuses the upgraded data.")

@@ -45,9 +45,12 @@ class Api:
 class LocalCluster:
     binary: Path
     directory: Path
+    # Further options of every command.
+    options: tuple[str, ...] = ()
 
     def build_command(self, *arguments: object) -> list[str]:
-        return [str(word) for word in (self.binary, *arguments, "--json", "--directory", self.directory)]
+        words = self.binary, *arguments, *self.options, "--json", "--directory", self.directory
+        return [str(word) for word in words]
 
     def run_command(self, *arguments: object) -> Any:
         """Raises RuntimeError with the command's error message."""
