@@ -5,7 +5,7 @@ and no answer was wrong. Three defects were fixed, and one gap in the manual.
 
 ## Method
 
-The builds were commit `6f93f991`, that commit with [the second build's patch](../experiments/second-build), and the release `af3ef0f`. Each cluster had six hosts in network namespaces, with TLS.
+The builds were commit `6f93f991`, that commit with [the example patch](cluster-version.md#results), and the release `af3ef0f`. Each cluster had six hosts in network namespaces, with TLS.
 A script posted offers through HTTP to random gateways, and retried with the same id. After each step it looked up every acknowledged offer, and repeated ten requests to compare their results.
 In the rows marked *, `folkring bench --scale 0.02 --shared-clients` also ran, and its history check found no violation.
 

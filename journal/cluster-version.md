@@ -68,7 +68,7 @@ Not covered by sample bytes: the framing of write-ahead logs, which the stored c
 
 ## Results
 
-The new build is the old one with [the example patch](../experiments/second-build), which gates a message, a record of the machine log and the compared state hash. `tools.check_rolling_upgrade` ran both as release builds, on a local cluster of three machines with
+The new build is the old one with an example patch (`experiments/second-build` of commit `63c583f4`, removed when version 2 got real changes), which gates a message, a record of the machine log and the compared state hash. `tools.check_rolling_upgrade` ran both as release builds, on a local cluster of three machines with
 ten feeds. The 32-core host was shared with compilers and test suites, so the gaps are upper bounds. Each column is one run. A failed attempt is one that the client had to repeat.
 
 | Step | `7a13b732`, scale 0.05, host load 47 | `4d317f8a`, scale 0.15, host load 110 to 215 |

@@ -416,14 +416,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn new_or_continued_archive_has_format_5() {
+    async fn new_or_continued_archive_has_the_format_of_the_newest_cluster_version() {
         let directory = tempfile::tempdir().unwrap();
         let open_version = async || {
             let archive = Archive::open_for_cluster(directory.path().to_str().unwrap(), "cluster").await;
             archive.ok().map(|archive| archive.identity.format_version)
         };
-        assert_eq!(open_version().await, Some(5));
-        for (version, expected) in [(1, None), (2, Some(5)), (4, Some(5)), (6, None)] {
+        assert_eq!(open_version().await, Some(6));
+        for (version, expected) in [(1, None), (2, Some(6)), (4, Some(6)), (5, Some(6)), (7, None)] {
             let identity = serde_json::json!({ "format_version": version, "cluster_id": "cluster" });
             std::fs::write(directory.path().join(IDENTITY_NAME), identity.to_string()).unwrap();
             assert_eq!(open_version().await, expected);

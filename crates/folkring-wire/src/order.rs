@@ -12,7 +12,7 @@ use crate::codec::{decode_value, encode_value};
 use crate::credit::Demand;
 use crate::map::{StripeId, TimeJump};
 use crate::validation::BatchName;
-use crate::version::ClusterVersion;
+use crate::version::{ClusterVersion, Since};
 use crate::{NodeId, Tick};
 
 /// A sequence of transactions starts with a revision, which is never 0.
@@ -77,21 +77,24 @@ struct StoredOutcomes {
     failures: Bytes,
 }
 
-/// The first cluster version takes no byte of its own.
+/// Each body of the log and each batch of verdicts has this, so the usual cases take one byte.
 #[derive(Serialize, Deserialize)]
 enum StoredRules {
     FirstVersion,
     FirstVersionWithJump(TimeJump),
     LaterVersion(ClusterVersion, Option<TimeJump>),
+    SecondVersion(Since<2>),
 }
 
 impl From<Outcomes> for StoredOutcomes {
     fn from(outcomes: Outcomes) -> Self {
         let Outcomes { previous_revision, log_time, time_jump, cluster_version, exceptions, failures } =
             outcomes;
-        let rules = match cluster_version == ClusterVersion::default() {
-            true => time_jump.map_or(StoredRules::FirstVersion, StoredRules::FirstVersionWithJump),
-            false => StoredRules::LaterVersion(cluster_version, time_jump),
+        let rules = match (cluster_version.since(), cluster_version.0, time_jump) {
+            (None, _, None) => StoredRules::FirstVersion,
+            (None, _, Some(jump)) => StoredRules::FirstVersionWithJump(jump),
+            (Some(since), 2, None) => StoredRules::SecondVersion(since),
+            _ => StoredRules::LaterVersion(cluster_version, time_jump),
         };
         Self { previous_revision, log_time, rules, exceptions, failures }
     }
@@ -105,6 +108,7 @@ impl From<StoredOutcomes> for Outcomes {
             StoredRules::FirstVersion => (ClusterVersion::default(), None),
             StoredRules::FirstVersionWithJump(jump) => (ClusterVersion::default(), Some(jump)),
             StoredRules::LaterVersion(version, time_jump) => (version, time_jump),
+            StoredRules::SecondVersion(_) => (ClusterVersion(2), None),
         };
         Self { previous_revision, log_time, time_jump, cluster_version, exceptions, failures }
     }
@@ -159,5 +163,26 @@ impl Order {
 
     pub fn encode(&self) -> Bytes {
         encode_value(&(ORDER_MARKER, self)).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::JumpKind;
+
+    #[test]
+    fn outcomes_keep_their_cluster_version_and_version_2_takes_no_more_bytes_than_version_1() {
+        let jump = TimeJump { kind: JumpKind::Step, from: 1, to: 2, revision: Revision(3) };
+        let byte_counts = [1, 2, 3].map(|number| {
+            [None, Some(jump)].map(|time_jump| {
+                let outcomes =
+                    Outcomes { cluster_version: ClusterVersion(number), time_jump, ..Outcomes::default() };
+                let bytes = encode_value(&outcomes);
+                assert_eq!(decode_value::<Outcomes>(&bytes), outcomes);
+                bytes.len()
+            })
+        });
+        assert_eq!(byte_counts, [[5, 9], [5, 11], [7, 11]]);
     }
 }

@@ -13,7 +13,7 @@ use thiserror::Error;
 
 /// The versions that this build can run. A release that changes a format or a rule adds one.
 pub const SUPPORTED_VERSIONS: VersionRange =
-    VersionRange { oldest: ClusterVersion(1), newest: ClusterVersion(1) };
+    VersionRange { oldest: ClusterVersion(1), newest: ClusterVersion(2) };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClusterVersion(pub u8);
