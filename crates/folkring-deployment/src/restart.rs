@@ -1,7 +1,7 @@
 //! Restarting a cluster without an outage, which loads a new binary, bundle or settings.
 //!
-//! The machines restart in the waves of [`plan_restart_wave`], each only when every machine is ready. The command keeps no state:
-//! a supervisor completes its restart without it, so it can be interrupted and repeated at any time.
+//! The machines restart in the waves of [`plan_restart_wave`], each only when every machine is ready. The command keeps no state
+//! but its [lease](folkring_host::restart_lease). A supervisor completes its restart without it, so it can be interrupted and repeated at any time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
@@ -11,6 +11,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use folkring_host::installation::{get_invoked_path, select_executable};
 use folkring_host::operator::{Operator, find_leader};
 use folkring_host::readiness::{MachineReadiness, fetch_readiness};
+use folkring_host::restart_lease::{LEASE_DURATION, LeaseHolder};
 use folkring_topology::plan_restart_wave;
 use folkring_wire::status::{NodeHealth, NodeStatus};
 use folkring_wire::{MachineId, NodeId};
@@ -27,6 +28,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_READINESS_AGE: Duration = Duration::from_secs(2);
 /// The restart stops early when a restarted node has exited this often in a row.
 const MAX_FAILURE_COUNT: u32 = 5;
+const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_LISTED_PROBLEM_COUNT: usize = 10;
 /// A longer wait is reported, and again at this interval.
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_secs(30);
@@ -49,15 +51,17 @@ pub fn restart_machines(
     mut report_restart: impl FnMut(MachineId),
     report_wait: &dyn Fn(&str),
 ) -> Result<Vec<RestartWave>> {
-    let mut restart =
-        Restart { directory, operator: directory.open_operator()?.with_long_timeout(), timeout, report_wait };
-    // Two commands would both see the end of a wave, and then each take a replica of the same shard.
+    let operator = directory.open_operator()?.with_long_timeout();
+    // The lease does not tell the commands of one directory apart.
     let lock = File::open(directory.get_bundle().path)?;
     ensure!(
         !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)),
         "another `cluster restart` is running from {}",
         directory.path().display()
     );
+    let lease_holder = LeaseHolder::for_directory(directory.path())?;
+    let mut restart =
+        Restart { directory, operator, timeout, report_wait, lease_holder, lease_renewed_at: None };
     let map = directory.read_map()?;
     if !map.is_local {
         wait_until(timeout.min(SILENCE_TIMEOUT), report_wait, || {
@@ -75,6 +79,7 @@ pub fn restart_machines(
         return Ok(Vec::new());
     }
     restart.operator.refresh_map()?;
+    restart.require_lease()?;
     let map = restart.operator.map().clone();
     machine_ids
         .iter()
@@ -131,15 +136,43 @@ struct Restart<'a> {
     timeout: Duration,
     /// Receives what a long wait is for.
     report_wait: &'a dyn Fn(&str),
+    lease_holder: LeaseHolder,
+    lease_renewed_at: Option<Instant>,
+}
+
+impl Drop for Restart<'_> {
+    fn drop(&mut self) {
+        if self.lease_renewed_at.is_some() {
+            // A lease that this does not release expires.
+            let _ = self.operator.renew_restart_lease(&self.lease_holder, Duration::ZERO);
+        }
+    }
 }
 
 impl Restart<'_> {
+    /// Returns the holder that excludes this command, if any.
+    fn renew_lease(&mut self) -> Result<Option<LeaseHolder>> {
+        self.lease_renewed_at = Some(Instant::now());
+        self.operator.renew_restart_lease(&self.lease_holder, LEASE_DURATION)
+    }
+
+    fn require_lease(&mut self) -> Result<()> {
+        let Some(holder) = self.renew_lease()? else { return Ok(()) };
+        bail!(
+            "another `cluster restart` is running from {holder}, or was interrupted within the last {LEASE_DURATION:?}"
+        )
+    }
+
     /// The controller can add and remove nodes and machines meanwhile, so each poll first updates the map.
     fn poll_machines(
         &mut self,
         is_selected: impl Fn(&MachineId) -> bool,
     ) -> Result<BTreeMap<MachineId, MachineReadiness>> {
         self.operator.refresh_map()?;
+        // The result counts only between waves, when all sequencers run.
+        if self.lease_renewed_at.is_some_and(|time| time.elapsed() > LEASE_RENEWAL_INTERVAL) {
+            self.renew_lease()?;
+        }
         fetch_readiness(&self.operator, self.operator.map().machines.keys().copied().filter(is_selected))
     }
 
@@ -196,6 +229,7 @@ impl Restart<'_> {
         wave: &[MachineId],
         previous: &BTreeMap<MachineId, MachineReadiness>,
     ) -> Result<()> {
+        self.require_lease()?;
         let previous_replies =
             wave.iter().filter_map(|id| previous.get(id)).flat_map(|machine| machine.replies.values());
         let old_ids = BTreeSet::from_iter(previous_replies.map(|reply| reply.supervisor_id));

@@ -13,6 +13,7 @@ pub mod machine;
 pub mod operator;
 pub mod process_usage;
 pub mod readiness;
+pub mod restart_lease;
 pub mod status;
 pub mod stop_record;
 pub mod tls;

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use folkring_wire::status::{ClusterStatus, NodeExit, NodeStatus};
+use folkring_wire::version::Since;
 use folkring_wire::{Channel, ClusterMap, MachineId, Message, NodeId, Role};
 use futures::FutureExt;
 use futures::future::{join_all, select};
@@ -26,6 +27,7 @@ use crate::addresses::resolve_node_address;
 use crate::bundle::{Bundle, ClusterConfig, SavedMap};
 use crate::host_usage::HostUsage;
 use crate::readiness::NodeReadiness;
+use crate::restart_lease::LeaseHolder;
 use crate::tls::MachineCredentials;
 use crate::transport::{Event, FIRST_OPERATOR_ID, Identity, Transport, VersionConflict};
 
@@ -63,6 +65,10 @@ pub enum Envelope<S = ()> {
     /// Whether the recipient's machine could start from the binary and the bundle that are installed now.
     CheckRestart,
     RestartChecked(Result<(), String>),
+    /// To the sequencers. A duration of 0 releases the lease.
+    RenewRestartLease(Since<2>, LeaseHolder, Duration),
+    /// Names any other holder, in which case the request had no effect.
+    RestartLeaseRenewed(Since<2>, Option<LeaseHolder>),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

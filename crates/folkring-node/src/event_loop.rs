@@ -280,6 +280,10 @@ impl EventLoop {
                 }
                 return self.answer_operator(operator, Envelope::GetReadiness);
             }
+            Envelope::RenewRestartLease(since, holder, duration) => {
+                let other_holder = self.stop.restart_lease.renew(holder, duration, Instant::now());
+                Envelope::RestartLeaseRenewed(since, other_holder)
+            }
             Envelope::NodeExits(exits) => {
                 return self.machine_monitor.remote_exits.insert_exits(self.node.context.now, exits);
             }
@@ -288,7 +292,8 @@ impl EventLoop {
             | Envelope::Report(_)
             | Envelope::Statistics(_)
             | Envelope::Readiness(_)
-            | Envelope::RestartChecked(_) => return,
+            | Envelope::RestartChecked(_)
+            | Envelope::RestartLeaseRenewed(..) => return,
         };
         self.transport.send_message(operator, Channel::Bulk, &reply);
     }

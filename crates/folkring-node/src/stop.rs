@@ -11,6 +11,7 @@ use folkring_frontend::FrontEnd;
 use folkring_host::installation::check_executable;
 use folkring_host::machine::Machine;
 use folkring_host::readiness::NodeReadiness;
+use folkring_host::restart_lease::RestartLease;
 use folkring_protocol::Node;
 use folkring_sequencer::Sequencer;
 use folkring_wire::{NodeId, Role};
@@ -32,6 +33,7 @@ pub struct SupervisorIdentity {
 
 pub struct StopHandler {
     pub supervisor: SupervisorIdentity,
+    pub restart_lease: RestartLease,
     termination: Option<Signal>,
     is_stopping: bool,
     /// Ends when the gateway has finished its calls.
@@ -44,6 +46,7 @@ impl StopHandler {
     pub fn new(supervisor: SupervisorIdentity, role: Role) -> Result<Self> {
         Ok(Self {
             supervisor,
+            restart_lease: RestartLease::default(),
             termination: GRACEFUL_ROLES
                 .contains(&role)
                 .then(|| signal(SignalKind::terminate()))

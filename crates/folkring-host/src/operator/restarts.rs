@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
-use folkring_wire::{ClusterMap, NodeId};
+use folkring_wire::{ClusterMap, NodeId, Role};
 
 use super::{Envelope, Operator, REPLY_TIMEOUT};
 use crate::machine::Machine;
 use crate::readiness::NodeReadiness;
+use crate::restart_lease::{LeaseHolder, find_excluding_holder};
 
 impl Operator {
     /// Reaches only the nodes of `machine`, on which this process must run. It needs no certificate and no name lookup.
@@ -40,6 +42,22 @@ impl Operator {
             _ => None,
         });
         Ok(results.collect())
+    }
+
+    /// Returns the holder that excludes `holder`, if any. Cluster version 1 has no leases.
+    pub fn renew_restart_lease(
+        &self,
+        holder: &LeaseHolder,
+        duration: Duration,
+    ) -> Result<Option<LeaseHolder>> {
+        let Some(since) = self.map.cluster_version().since() else { return Ok(None) };
+        let request = Envelope::RenewRestartLease(since, holder.clone(), duration);
+        let replies = self.exchange_messages(self.map.list_nodes(Role::Sequencer), &request, |_, _| false)?;
+        let results = replies.into_values().filter_map(|reply| match reply {
+            Envelope::RestartLeaseRenewed(_, other_holder) => Some(other_holder),
+            _ => None,
+        });
+        Ok(find_excluding_holder(results.collect()))
     }
 
     /// Restarts the machine of each of `nodes` whose supervisor is still one of `supervisor_ids`.

@@ -2,9 +2,12 @@
 
 use std::io::ErrorKind;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use folkring_client::v1::Outcome;
 use folkring_client::{Client, ClientOptions, Operation};
+use folkring_deployment::directory::ClusterDirectory;
+use folkring_host::restart_lease::LeaseHolder;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
@@ -148,6 +151,46 @@ fn restart_excludes_a_second_one_and_can_be_repeated_after_an_interruption() {
     assert_eq!(run_command(&hosts.directory, "cluster restart").unwrap()["restarted_machine_count"], 3);
     assert!((0..3).map(|index| hosts.count_supervisor_starts(index)).sum::<usize>() >= 7);
     workload.verify_results();
+}
+
+/// Resumes the supervisor of machine 0 also after a failed assertion, so that it can stop.
+struct SupervisorPause<'a>(&'a Hosts);
+
+impl<'a> SupervisorPause<'a> {
+    fn begin(hosts: &'a Hosts) -> Self {
+        hosts.send_signal(0, Signal::STOP);
+        Self(hosts)
+    }
+}
+
+impl Drop for SupervisorPause<'_> {
+    fn drop(&mut self) {
+        self.0.send_signal(0, Signal::CONT);
+    }
+}
+
+#[test]
+fn restart_excludes_one_from_another_directory_until_it_ends() {
+    let hosts = Hosts::start_with_command("cluster init --set withdrawal_notice_ms=0");
+    let other_path = tempfile::tempdir().unwrap();
+    let other_directory = ClusterDirectory::new(other_path.path());
+    copy_directory(&hosts.directory.get_bundle().path, &other_directory.get_bundle().path);
+    // The first command cannot end while the machine's supervisor is paused.
+    let pause = SupervisorPause::begin(&hosts);
+    let mut restart = super::RunningCommand::spawn(&hosts.directory, "cluster restart 0");
+    let (operator, holder) = (
+        other_directory.open_operator().unwrap(),
+        LeaseHolder::for_directory(other_directory.path()).unwrap(),
+    );
+    wait_until(|| operator.renew_restart_lease(&holder, Duration::ZERO).unwrap().is_some());
+    let result = run_command(&other_directory, "cluster restart 1");
+    drop(pause);
+    let expected =
+        format!("another `cluster restart` is running from {} on", hosts.directory.path().display());
+    assert!(format!("{result:?}").contains(&expected), "{result:?}");
+    assert!(restart.process.wait().unwrap().success());
+    assert_eq!(hosts.count_supervisor_starts(1), 1);
+    run_command(&other_directory, "cluster restart 1").unwrap();
 }
 
 /// Posts through gRPC without any retry.
