@@ -2,15 +2,15 @@
 
 Usage: python3 -m tools.check_rolling_upgrade OLD_BINARY NEW_BINARY [--scale X] [-- START_OPTIONS]
 
-It prints each step's longest gap in clearing and failed attempts, and each run's failed requests and
-violations. The exit status is 1 after a violation, or after a failed request or a gap above 100 ms in any run
-but that of the power loss.
+The load lasts as long as the steps. The tool prints each step's longest gap in clearing and failed attempts,
+and each run's failed requests and violations. The exit status is 1 after a violation, or after a failed
+request or a gap above 100 ms in any run but that of the power loss.
 """
 
 import argparse
 import json
-import math
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -22,13 +22,15 @@ from pathlib import Path
 from typing import Any
 
 from tools.check_upgrade import expect_failure
-from tools.local_cluster import ENVIRONMENT, TIMEOUT_S, LocalCluster, create_cluster_directory, wait_until
+from tools.local_cluster import ENVIRONMENT, LocalCluster, create_cluster_directory, wait_until
 
 WORKLOAD = Path(__file__).parent.parent / "benchmarks/workloads/folkring.toml"
 MAX_GAP_MS = 100
 # The benchmark reports a gap only if this many loops would have cleared in it.
 MIN_GAP_LOOP_COUNT = 30
 PAUSE_BETWEEN_STEPS_S = 2
+WARMUP_S = 5
+STEP_TIMEOUT_S = 600
 
 Step = tuple[str, Callable[[], object]]
 
@@ -44,7 +46,10 @@ class Upgrade:
 
     def restart_machines(self, cluster: LocalCluster, machine_ids: list[int]) -> None:
         """The machines of a local cluster restart with the binary of the command."""
-        cluster.run_command("cluster", "restart", *machine_ids)
+        command = cluster.build_command("cluster", "restart", *machine_ids)
+        subprocess.run(
+            command, env=ENVIRONMENT, stdout=subprocess.DEVNULL, timeout=STEP_TIMEOUT_S, check=True
+        )
         versions = {
             machine["version"] for machine in self.list_machines() if machine["machine_id"] in machine_ids
         }
@@ -71,29 +76,32 @@ class Upgrade:
 
     def run_under_load(self, steps: list[Step]) -> tuple[bool, bool]:
         """Returns whether the run had no violation, and whether it had no failed request or long gap."""
-        duration_s = math.ceil(len(steps) * (self.options.step_s + PAUSE_BETWEEN_STEPS_S))
-        start = time.time() + self.options.load_s
-        command = self.old.build_command(
-            *("bench", WORKLOAD, "--exclusive", "--quiet", "--scale", self.options.scale, "--warmup-s", 2),
-            *("--duration-s", duration_s, "--measure-at-unix-s", start),
+        stop_path = self.new.directory / "stop-load"
+        stop_path.unlink(missing_ok=True)
+        command = self.new.build_command(
+            *("bench", WORKLOAD, "--exclusive", "--scale", self.options.scale, "--warmup-s", WARMUP_S),
+            *("--duration-s", len(steps) * STEP_TIMEOUT_S, "--stop-file", stop_path),
             *("--feed-count", self.options.feed_count, "--ideal-cleared-per-s", 1),
         )
-        periods = []
-        with subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.PIPE) as bench:
-            time.sleep(start - time.time())
-            for title, run_step in steps:
-                time.sleep(PAUSE_BETWEEN_STEPS_S)
-                step_start = time.time()
-                run_step()
-                periods.append((title, step_start, time.time()))
-            report = json.loads(bench.communicate(timeout=duration_s + 10 * TIMEOUT_S)[0])
+        periods, log_path = [], self.new.directory / "load.log"
+        with (
+            log_path.open("w") as log,
+            subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.PIPE, stderr=log) as bench,
+        ):
+            try:
+                wait_for_load(bench, log_path)
+                for title, run_step in steps:
+                    step_start = time.time()
+                    run_step()
+                    periods.append((title, step_start, time.time()))
+                    time.sleep(PAUSE_BETWEEN_STEPS_S)
+            finally:
+                stop_path.touch()
+                output = bench.communicate()[0]
+        report = json.loads(output)
         assert "timeline" in report, report
         timeline, origin = report["timeline"], report["measured_from_unix_s"]
-        assert origin <= periods[0][1], "the load began after the first step; raise --load-s"
-        durations = ", ".join(f"{step_end - step_start:.0f} s" for _, step_start, step_end in periods)
-        assert periods[-1][2] < origin + duration_s, (
-            f"steps of {durations} outlasted the load; raise --step-s"
-        )
+        assert origin <= periods[0][1] and periods[-1][2] < origin + report["duration_s"], periods
         for title, step_start, step_end in periods:
             seconds = slice(int(step_start - origin), int(step_end - origin) + 2)
             print(
@@ -112,6 +120,14 @@ class Upgrade:
         )
         is_correct = check["violation_count"] + check["unverified_count"] == 0
         return is_correct, failed_share == 0 and max(timeline["longest_gap_ms"]) <= MAX_GAP_MS
+
+
+def wait_for_load(bench: subprocess.Popen[bytes], log_path: Path) -> None:
+    """Returns when the benchmark has posted its book and ended its warmup."""
+    while not (match := re.search(r"warmup ends at Unix time (\S+)\n", log_path.read_text())):
+        assert bench.poll() is None, log_path.read_text()
+        time.sleep(0.1)
+    time.sleep(max(0, float(match[1]) + 1 - time.time()))
 
 
 def read_release(binary: Path) -> str:
@@ -192,8 +208,6 @@ def main() -> None:
     parser.add_argument("new_binary", type=Path, help="must support the next cluster version")
     parser.add_argument("--scale", type=float, default=1.0)
     parser.add_argument("--feed-count", type=int, default=300)
-    parser.add_argument("--load-s", type=float, default=60, help="time for posting the book before each run")
-    parser.add_argument("--step-s", type=float, default=70, help="time under load for each step")
     parser.add_argument("start_options", nargs="*", help="such as: -- --machines 5 --stripes 2")
     options = parser.parse_intermixed_args()
     # The new binary can stop the cluster at either version.

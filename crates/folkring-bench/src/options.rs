@@ -19,6 +19,9 @@ pub struct RunOptions {
     /// Measured time, instead of the workload's `duration_s`
     #[arg(long)]
     pub duration_s: Option<f64>,
+    /// End the measured time within two seconds after this file appears, or at the end of its duration
+    #[arg(long, value_name = "FILE", conflicts_with = "coordinator")]
+    pub stop_file: Option<PathBuf>,
     /// Unmeasured time, instead of the workload's `warmup_s`
     #[arg(long)]
     pub warmup_s: Option<f64>,
@@ -124,6 +127,10 @@ impl RunOptions {
         ] {
             crate::workload::check_range(name, value, minimum, maximum)?;
         }
+        ensure!(
+            self.stop_file.is_none() || (resolved.faults.is_empty() && resolved.events.is_empty()),
+            "--stop-file needs a workload without faults and events"
+        );
         let duration_s = resolved.duration_s;
         resolved.faults.retain(|fault| fault.start_s < duration_s);
         resolved.faults.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));

@@ -1,6 +1,8 @@
 //! The workload's bursts, events and faults on the clock of one run.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::clock::{ms_to_us, seconds_to_us};
 use crate::workload::{Burst, EventKind, Fault, Workload};
@@ -35,7 +37,9 @@ struct ScheduledBurst {
 pub(crate) struct Schedule {
     /// The start of warmup.
     pub start_us: u64,
-    pub measured_us: Range<u64>,
+    origin_us: u64,
+    /// Shared by all copies, because [`Self::end_early`] lowers it during the run.
+    end_us: Arc<AtomicU64>,
     pub events: Vec<ScheduledEvent>,
     /// Each fault from its start to its recovery deadline.
     pub faults_us: Vec<Range<u64>>,
@@ -84,7 +88,8 @@ impl Schedule {
         });
         Self {
             start_us,
-            measured_us: to_range(0.0, workload.duration_s),
+            origin_us,
+            end_us: Arc::new((origin_us + seconds_to_us(workload.duration_s)).into()),
             events,
             faults_us: list_fault_times_us(&workload.faults, origin_us),
             has_provisional_faults: false,
@@ -93,8 +98,22 @@ impl Schedule {
         }
     }
 
+    pub fn measured_us(&self) -> Range<u64> {
+        self.origin_us..self.end_us.load(Ordering::Relaxed)
+    }
+
+    /// Ends the measured time after a whole number of seconds, and at least one second after `now_us`.
+    pub fn end_early(&self, now_us: u64) {
+        let duration_s = now_us.saturating_sub(self.origin_us).div_ceil(1_000_000) + 1;
+        self.end_us.fetch_min(self.origin_us + duration_s * 1_000_000, Ordering::Relaxed);
+    }
+
+    pub fn get_duration_s(&self) -> f64 {
+        (self.measured_us().end - self.origin_us) as f64 / 1e6
+    }
+
     pub fn with_real_faults(&self, faults: &[Fault]) -> Self {
-        let faults_us = list_fault_times_us(faults, self.measured_us.start);
+        let faults_us = list_fault_times_us(faults, self.measured_us().start);
         Self { faults_us, has_provisional_faults: false, ..self.clone() }
     }
 
@@ -114,13 +133,13 @@ impl Schedule {
 
     /// The time since the end of warmup, if it has ended.
     pub fn get_offset_us(&self, time_us: u64) -> Option<u64> {
-        time_us.checked_sub(self.measured_us.start)
+        time_us.checked_sub(self.measured_us().start)
     }
 
     /// Iterates over the bursts that are active at `time_us` or ended less than `margin_us` before.
     fn find_bursts(&self, time_us: u64, margin_us: u64) -> impl Iterator<Item = &ScheduledBurst> {
         self.bursts.iter().filter(move |ScheduledBurst { burst, .. }| {
-            time_us.checked_sub(self.measured_us.start + seconds_to_us(burst.start_s)).is_some_and(
+            time_us.checked_sub(self.measured_us().start + seconds_to_us(burst.start_s)).is_some_and(
                 |elapsed_us| {
                     let elapsed_us =
                         elapsed_us.checked_rem(seconds_to_us(burst.period_s)).unwrap_or(elapsed_us);
@@ -131,7 +150,8 @@ impl Schedule {
     }
 
     pub fn get_phase(&self, time_us: u64) -> Phase {
-        if !self.measured_us.contains(&time_us) || self.faults_us.iter().any(|fault| fault.contains(&time_us))
+        if !self.measured_us().contains(&time_us)
+            || self.faults_us.iter().any(|fault| fault.contains(&time_us))
         {
             return Phase::Excluded;
         }
@@ -167,7 +187,7 @@ impl Schedule {
 
     /// An upper bound of `get_multiplier` over the run: its largest product at the start of any burst.
     pub fn find_peak_multiplier(&self, get_multiplier: fn(&Burst) -> f64) -> f64 {
-        let duration_s = (self.measured_us.end - self.measured_us.start) as f64 / 1e6;
+        let duration_s = self.get_duration_s();
         let starts_s = self
             .bursts
             .iter()
@@ -175,7 +195,7 @@ impl Schedule {
         starts_s
             .map(|start_s| {
                 // The margin absorbs the rounding of `start_s` to microseconds.
-                let bursts = self.find_bursts(self.measured_us.start + seconds_to_us(start_s) + 100, 200);
+                let bursts = self.find_bursts(self.measured_us().start + seconds_to_us(start_s) + 100, 200);
                 bursts.map(|entry| get_multiplier(&entry.burst).max(1.0)).product()
             })
             .fold(1.0, f64::max)

@@ -223,7 +223,7 @@ impl EfficiencyTracker {
     fn count_candidate(&mut self, candidate: &Candidate, is_undetermined: bool, schedule: &Schedule) {
         let Verdict { attributes, is_cleared, scheduled_us, .. } = candidate.verdict;
         let (sample, counts) = (ClearCounts::from_result(is_cleared), &mut self.measurements.efficiency);
-        let window_index = ((scheduled_us - schedule.measured_us.start) / WINDOW_US) as usize;
+        let window_index = ((scheduled_us - schedule.measured_us().start) / WINDOW_US) as usize;
         *get_or_extend(&mut counts.windows, window_index) += sample;
         if candidate.has_faulted_offer {
             *get_or_extend(&mut counts.faulted_windows, window_index) += sample;

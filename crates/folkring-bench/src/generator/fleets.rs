@@ -77,12 +77,12 @@ fn create_read_processes(
     };
     let mut processes = vec![create_process(
         schedule.start_us - ms_to_us(max_age_ms),
-        schedule.measured_us.end,
+        schedule.measured_us().end,
         rate_per_s,
         None,
     )];
     for event in schedule.events.iter().filter(|event| event.kind.affects_fleets()) {
-        let (start_us, end_us) = (event.time_us.start, event.time_us.end.min(schedule.measured_us.end));
+        let (start_us, end_us) = (event.time_us.start, event.time_us.end.min(schedule.measured_us().end));
         let stall = FeedStall { start_us, lead_us: ((end_us - start_us) as f64 * event.fraction) as u64 };
         processes.push(create_process(start_us, end_us, rate_per_s * event.fraction, Some(stall)));
     }
@@ -220,7 +220,7 @@ impl Fleets {
         let submit_us =
             read_us + ms_to_us(workload.fleet_classes[class_index].snapshot_age_ms.draw_value(random));
         let thinning_multiplier = random.random::<f64>() * self.peak_multiplier;
-        if !(schedule.start_us..schedule.measured_us.end).contains(&submit_us)
+        if !(schedule.start_us..schedule.measured_us().end).contains(&submit_us)
             || thinning_multiplier >= schedule.get_proposal_multiplier(submit_us, Some(class_index))
         {
             return None;
@@ -284,7 +284,7 @@ impl Fleets {
         let specification = self.draw_specification();
         let Some((first_cycle, first_legs)) = self.build_loop(specification, replica) else {
             self.unbuilt_count +=
-                u64::from(group.size) * u64::from(self.schedule.measured_us.contains(&group.submit_us));
+                u64::from(group.size) * u64::from(self.schedule.measured_us().contains(&group.submit_us));
             return;
         };
         let workload = &self.context.workload;

@@ -75,12 +75,12 @@ pub(crate) struct Recorder<'a> {
 
 impl Observer for Recorder<'_> {
     fn handle_attempt(&mut self, request: &PendingRequest, now_us: u64) {
-        if !self.schedule.measured_us.contains(&now_us) {
+        if !self.schedule.measured_us().contains(&now_us) {
             return;
         }
         let measurements = &mut self.records.measurements;
         measurements[Counter::Attempts] += 1;
-        let second = measurements.get_second_mut(now_us - self.schedule.measured_us.start);
+        let second = measurements.get_second_mut(now_us - self.schedule.measured_us().start);
         match request.purpose {
             _ if request.attempt_count > 1 => return,
             Purpose::Trader { .. } => second.trader_operation_count += 1,
@@ -100,7 +100,7 @@ impl Observer for Recorder<'_> {
 
     fn handle_failed_attempt(&mut self, response: &Response, now_us: u64) {
         *self.records.reason_counts.entry(response.reason).or_default() +=
-            u64::from(now_us >= self.schedule.measured_us.start);
+            u64::from(now_us >= self.schedule.measured_us().start);
         if let Some(offset_us) = self.schedule.get_offset_us(now_us) {
             let second = self.records.measurements.get_second_mut(offset_us);
             second.failed_attempt_count += 1;
@@ -138,7 +138,7 @@ impl Observer for Recorder<'_> {
         match (&response.outcome, request.purpose) {
             (Outcome::Committed(commit), _) => self.record_commit(request, commit, now_us),
             (_, Purpose::Load) => self.records.load_rejection = Some(response.reason),
-            _ if now_us < self.schedule.measured_us.start => {}
+            _ if now_us < self.schedule.measured_us().start => {}
             _ => *self.records.reason_counts.entry(response.reason).or_default() += 1,
         }
         if !request.has_failed {
@@ -151,7 +151,7 @@ impl Observer for Recorder<'_> {
 impl Recorder<'_> {
     /// Returns the measurements of the server that sent `response`, after the warmup.
     fn count_answer(&mut self, response: &Response, now_us: u64) -> Option<&mut GatewayMeasurements> {
-        let name = response.server_name.as_ref().filter(|_| now_us >= self.schedule.measured_us.start)?;
+        let name = response.server_name.as_ref().filter(|_| now_us >= self.schedule.measured_us().start)?;
         let server = self.records.by_server.entry(Arc::clone(name)).or_default();
         server.attempt_count += 1;
         Some(server)
@@ -163,14 +163,13 @@ impl Recorder<'_> {
         response: &Response,
         now_us: u64,
     ) -> Option<crate::system::StageTimes> {
-        (!response.stage_times.is_empty() && self.schedule.measured_us.contains(&request.scheduled_us)).then(
-            || {
+        (!response.stage_times.is_empty() && self.schedule.measured_us().contains(&request.scheduled_us))
+            .then(|| {
                 let system_us = response.stage_times.iter().map(|(_, duration_us)| duration_us).sum();
                 let generator =
                     ("generator".to_owned(), (now_us - request.scheduled_us).saturating_sub(system_us));
                 [&[generator], &response.stage_times[..]].concat()
-            },
-        )
+            })
     }
 
     fn record_commit(&mut self, request: &PendingRequest, commit: &Commit, now_us: u64) {
@@ -238,7 +237,7 @@ impl Recorder<'_> {
         };
         // With `ID_CONFLICT`, a duplicate with a changed payload arrived first and cleared under this id.
         if !attributes.is_valid
-            || !self.schedule.measured_us.contains(&request.scheduled_us)
+            || !self.schedule.measured_us().contains(&request.scheduled_us)
             || response.is_some_and(|response| response.reason == "ID_CONFLICT")
         {
             return;

@@ -144,7 +144,7 @@ impl Traders {
         }
         while self.early_post_count < MAX_EARLY_POST_COUNT
             && self.vacant_ranks.front().is_some_and(|&rank| self.is_urgent(rank))
-            && (self.schedule.start_us..self.schedule.measured_us.end).contains(&now_us)
+            && (self.schedule.start_us..self.schedule.measured_us().end).contains(&now_us)
         {
             self.early_post_count += 1;
             self.build_post().release_at(now_us, dispatcher);
@@ -152,7 +152,7 @@ impl Traders {
         let offer_count =
             replica.estimated_offer_count() as f64 + (repost_count * self.context.worker_count) as f64;
         let size_deviation = offer_count / self.initial_offer_count - 1.0;
-        while self.next_us < now_us.min(self.schedule.measured_us.end) as f64 {
+        while self.next_us < now_us.min(self.schedule.measured_us().end) as f64 {
             let scheduled_us = self.next_us as u64;
             self.schedule_arrival();
             if self.arrival_random.random::<f64>() * self.peak_multiplier

@@ -85,7 +85,7 @@ impl Worker {
 
     pub fn apply_batch(&mut self, batch: &ChangeBatch) {
         self.replica.apply_batch(batch);
-        if self.index == 0 && self.schedule.measured_us.contains(&batch.received_at_us) {
+        if self.index == 0 && self.schedule.measured_us().contains(&batch.received_at_us) {
             self.records.measurements[Counter::FeedRecords] += batch.entry_count;
         }
     }
@@ -104,7 +104,7 @@ impl Worker {
     pub fn start_workload(&mut self, schedule: Arc<Schedule>) {
         let (context, index) = (&self.context, self.index);
         self.replica.expire_recent_posts(u64::MAX);
-        self.dispatcher.start_workload(schedule.measured_us.end);
+        self.dispatcher.start_workload(schedule.measured_us().end);
         let bulk_events = schedule
             .events
             .iter()
@@ -124,7 +124,7 @@ impl Worker {
     /// Whether the current stage has generated all its requests and each has a final result.
     pub fn is_idle(&self) -> bool {
         // Another worker may still pass on the copies of its last herd.
-        let end_us = self.schedule.measured_us.end + ms_to_us(self.context.workload.herding.spread_ms);
+        let end_us = self.schedule.measured_us().end + ms_to_us(self.context.workload.herding.spread_ms);
         self.dispatcher.count_requests() == 0
             && self.loader.as_ref().is_none_or(Loader::is_finished)
             && (self.sources.is_none() || self.generated_until_us > end_us)
@@ -203,7 +203,7 @@ impl Worker {
         }
         let mut repost_count = 0;
         for change in bulk_changes {
-            change.advance_time(now_us.min(self.schedule.measured_us.end), context, replica, dispatcher);
+            change.advance_time(now_us.min(self.schedule.measured_us().end), context, replica, dispatcher);
             repost_count += change.count_pending_reposts();
         }
         traders.advance_time(now_us, repost_count, replica, dispatcher);

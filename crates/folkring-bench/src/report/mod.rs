@@ -208,6 +208,8 @@ pub(crate) struct RunData {
     pub book: BookSummary,
     pub feed_count: usize,
     pub measured_from_unix_s: f64,
+    /// `--stop-file` makes it shorter than the workload's `duration_s`.
+    pub actual_duration_s: Option<f64>,
     pub warmup_s: f64,
     pub ignored_keys: Vec<String>,
     pub notes: Vec<String>,
@@ -260,6 +262,8 @@ pub struct Report {
 impl Report {
     pub(crate) fn new(context: &Context, run_data: RunData) -> Self {
         let (Context { workload, options, .. }, measurements) = (context, &run_data.measurements);
+        let duration_s = run_data.actual_duration_s.unwrap_or(workload.duration_s);
+        let workload = &Workload { duration_s, ..workload.clone() };
         let rates = Rates::new(workload, measurements);
         let latencies = Series::NAMES.into_iter().zip(&measurements.latencies);
         let gaps = gaps::find_clearing_gaps(&measurements.cleared_counts, workload.duration_s);

@@ -1,6 +1,7 @@
 //! CPU, memory and counters of the server processes over the measured time.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -82,12 +83,12 @@ impl UsageMonitor {
     /// Blocks until the measured time has ended. A sample that fails, as during an outage, is skipped.
     pub fn observe_run(servers: &dyn Servers, clock: &Clock, schedule: &Schedule) -> Self {
         let mut monitor = Self { is_single_host: servers.is_single_host(), ..Self::default() };
-        let (start_us, end_us) = (schedule.measured_us.start, schedule.measured_us.end);
         // On several hosts each sample costs the leader a TLS handshake.
         let min_interval_s = if monitor.is_single_host { 1 } else { 5 };
         let mut first_sample_us = None;
         loop {
-            let now_us = clock.get_time_us();
+            let (now_us, Range { start: start_us, end: end_us }) =
+                (clock.get_time_us(), schedule.measured_us());
             if let Ok(samples) = servers.sample_nodes() {
                 let third = now_us.saturating_sub(start_us) * 3 / (end_us - start_us);
                 monitor.add_memory(&samples, third.min(2) as usize);

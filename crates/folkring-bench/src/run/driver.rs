@@ -100,7 +100,7 @@ impl Driver {
             }
             let busy_time = woken_at.elapsed();
             if let Stage::Running(schedule) = &self.stage
-                && schedule.measured_us.contains(&self.context.clock.get_time_us())
+                && schedule.measured_us().contains(&self.context.clock.get_time_us())
             {
                 self.busy_time += busy_time;
             }
@@ -218,7 +218,7 @@ impl Driver {
             }
             Stage::Running(schedule) => {
                 let is_complete =
-                    self.worker.is_idle() || now_us > schedule.measured_us.end + DRAIN_TIMEOUT_US;
+                    self.worker.is_idle() || now_us > schedule.measured_us().end + DRAIN_TIMEOUT_US;
                 if is_complete {
                     self.worker.abandon_requests();
                 }

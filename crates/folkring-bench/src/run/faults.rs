@@ -41,7 +41,7 @@ pub(super) fn inject_fault(
         let duration_s = started_at.elapsed().as_secs_f64();
         context.options.print_progress(format_args!("fault: {description} took {duration_s:.1} s"));
     } else if fault.kind != FaultKind::Destroy {
-        sleep_until((start_us + seconds_to_us(fault.duration_s)).min(schedule.measured_us.end));
+        sleep_until((start_us + seconds_to_us(fault.duration_s)).min(schedule.measured_us().end));
         servers.end_fault(&targets.machine_ids).with_context(|| format!("cannot end {description}"))?;
     }
     Ok(targets.machine_ids)

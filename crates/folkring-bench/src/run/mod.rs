@@ -89,6 +89,7 @@ pub fn run_benchmark(
     let (history_path, _temporary_file) = select_history_path(options)?;
     let (schedule, result) = Stages::start(Arc::clone(&context), &generators, system, &history_path)?
         .run(servers.as_deref(), &mut run_data)?;
+    run_data.actual_duration_s = Some(schedule.get_duration_s());
     merge_results(&context, &generators, &schedule, result, &mut run_data)?;
     check_history(options, &generators, &history_path, &mut run_data)?;
     if options.generator_index == 0 {

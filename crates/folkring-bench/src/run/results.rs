@@ -65,8 +65,8 @@ pub(super) fn merge_results(
 ) -> Result<()> {
     let deferred_observations = std::mem::take(&mut result.measurements.deferred_observations);
     result.measurements.stall_free.decide_all_samples(&context.stalls);
-    let stalls_us = context.stalls.list_durations_us(&schedule.measured_us);
-    result.stalled_percent = stalls_us.iter().sum::<u64>() as f64 / 1e4 / context.workload.duration_s;
+    let stalls_us = context.stalls.list_durations_us(&schedule.measured_us());
+    result.stalled_percent = stalls_us.iter().sum::<u64>() as f64 / 1e4 / schedule.get_duration_s();
     stalls_us
         .into_iter()
         .for_each(|stall_us| result.measurements.stall_durations.record_latency(Some(stall_us)));

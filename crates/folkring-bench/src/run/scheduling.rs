@@ -30,8 +30,8 @@ pub(super) fn create_schedule(
         schedule.start_us = schedule.start_us.max(earliest_us);
     }
     schedule.has_provisional_faults = options.external_faults && !workload.faults.is_empty();
-    run_data.measured_from_unix_s = schedule.measured_us.start as f64 / 1e6;
-    run_data.warmup_s = (schedule.measured_us.start - schedule.start_us) as f64 / 1e6;
+    run_data.measured_from_unix_s = schedule.measured_us().start as f64 / 1e6;
+    run_data.warmup_s = (schedule.measured_us().start - schedule.start_us) as f64 / 1e6;
     options.print_progress(format_args!("warmup ends at Unix time {:.3}", run_data.measured_from_unix_s));
     Ok(Arc::new(schedule))
 }
@@ -49,7 +49,7 @@ pub(super) fn list_fleet_events(
     });
     let adjust_times = |mut event: ScheduledEvent| {
         let time_us = &mut event.time_us;
-        time_us.end = time_us.end.min(schedule.measured_us.end);
+        time_us.end = time_us.end.min(schedule.measured_us().end);
         if event.kind == EventKind::FleetResync {
             time_us.start += (time_us.end - time_us.start) * fleet_index as u64 / feed_count as u64;
         }

@@ -39,6 +39,7 @@ const MAX_CLOCK_DRIFT_US: u64 = 100_000;
 const START_DELAY_US: u64 = 1_000_000;
 /// Any system accepts this rate, so that a workload without traders gets a finite estimate of its loading time.
 const MIN_POSTS_PER_S: f64 = 500.0;
+const STOP_FILE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const FEED_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const FEED_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(90);
 const FEED_DRAIN_TIMEOUT_US: u64 = 10_000_000;
@@ -156,7 +157,7 @@ impl<'a> Stages<'a> {
 
     fn count_client_events(&self, start: ClientCounters, schedule: &Schedule, result: &mut GeneratorResult) {
         let end = self.feeds.system.read_client_counters();
-        let to_rate = |count: u64| count * 1_000_000 / (schedule.measured_us.end - schedule.start_us);
+        let to_rate = |count: u64| count * 1_000_000 / (schedule.measured_us().end - schedule.start_us);
         result.measurements[Counter::SentMessagesPerS] =
             to_rate(end.write_message_count - start.write_message_count);
         result.measurements[Counter::ReceivedMessagesPerS] =
@@ -367,6 +368,9 @@ impl<'a> Stages<'a> {
                     UsageMonitor::observe_run(servers, &context.clock, schedule)
                 })
             });
+            if let Some(path) = &context.options.stop_file {
+                scope.spawn(move || watch_stop_file(context, schedule, path));
+            }
             let injector = servers.filter(|_| !context.options.external_faults);
             let faults: Vec<_> = (0..context.workload.faults.len())
                 .filter_map(|index| {
@@ -393,8 +397,15 @@ impl<'a> Stages<'a> {
     }
 }
 
+fn watch_stop_file(context: &Context, schedule: &Schedule, path: &Path) {
+    while !path.exists() && context.clock.get_time_us() < schedule.measured_us().end {
+        std::thread::sleep(STOP_FILE_POLL_INTERVAL);
+    }
+    schedule.end_early(context.clock.get_time_us());
+}
+
 fn print_workload_progress(context: &Context, schedule: &Schedule) {
-    let elapsed_s = (context.clock.get_time_us() as f64 - schedule.measured_us.start as f64) / 1e6;
+    let elapsed_s = (context.clock.get_time_us() as f64 - schedule.measured_us().start as f64) / 1e6;
     let (duration_s, revision) = (context.workload.duration_s, context.progress.get_acknowledged_revision());
     context.options.print_progress(format_args!("{elapsed_s:.0} of {duration_s} s, revision {revision}"));
 }

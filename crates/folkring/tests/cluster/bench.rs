@@ -33,6 +33,17 @@ fn bench_verifies_a_named_cluster_over_grpc_and_http() {
 }
 
 #[test]
+fn bench_ends_when_its_stop_file_exists_and_reports_the_shorter_duration() {
+    let stop_file = tempfile::NamedTempFile::new().unwrap();
+    let path = stop_file.path().to_str().unwrap();
+    let report =
+        run_bench(&["--shards=2", "--duration-s=3600", "--ideal-cleared-per-s=1", "--stop-file", path]);
+    let duration_s = report["duration_s"].as_f64().unwrap();
+    assert!((1.0..60.0).contains(&duration_s), "{duration_s}");
+    assert!(report["timeline"]["cleared"].as_array().unwrap().len() as f64 <= duration_s);
+}
+
+#[test]
 fn bench_injects_every_temporary_fault_without_a_violation() {
     let faults = [
         ("packet_loss", "busiest_shard_leader"),
