@@ -98,3 +98,18 @@ The simulator's upgrade scenarios also pass with the patch, where the two versio
 
 The version in the outcomes first took a byte of its own. That changed no logic, but message sizes affect simulated time, and at different commits it failed four scenarios of the wide path. One had found a real bug, a delayed carrier that was never left. Two overload scenarios
 at a round trip of 60 ms still fall below their rates with that byte. Version 1 now takes no byte, but version 2 takes two, so expect them to need attention then.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+A binary of the wrong release meets these checks:
+
+| Situation | What happens | Action |
+|---|---|---|
+| The binary is older than the version of the data directory or the bundle | `folkring machine` exits, and changes no file. `cluster restart` finds that out first, and restarts no machine. | Install the cluster's release. |
+| It is too old, but the disk is empty or an old copy, and the bundle is outdated | The other machines refuse it, and `folkring machine` exits at the first contact. It has taken no part in the cluster. | The same |
+| The binary is more than one version ahead | `folkring machine` exits, and changes no file. | Upgrade to each release in between, and finalize each. |
+| A command is too old or too new for the cluster | It says so, and names the cluster's version. | Use the cluster's release. Client commands of any release work with `--endpoint` and `--token-file`. |
+
+`GET /v1/cluster` has `cluster_version`, `finalizing_cluster_version`, and each machine's `version` and `max_cluster_version`.
