@@ -29,11 +29,8 @@ A sorted array replaced a tree, because the controller clones the map for each p
 - **The stale filter must stand back.** A rejection is final, and the interface promises `REFUSED` for every new write during a halt.
 - **Copies of a command.** Clients and gateways repeat commands, and a delayed resume would lift a later halt. The map keeps the ids of the last 1,024 commands.
 - **The acknowledgement has no timeout.** Other commands are acknowledged after `fence_timeout_ms` without the shards. A halt that only the sequencers have could be lost with their logs.
-- **A suspension is two steps**, the map and then an ordinary cancel-all, whose id derives from the command's. One transaction cannot hold a large member's offers. Between the steps, proxies refuse loops with a leg
-  of that member, so a failure of the second step leaves offers that cannot trade. Letting the controller finish the cancel would remove the operator's retry, but needs a client inside the leader.
-  A gateway could finish it without a change of format, but not with a cancel-all, which can commit after a resume and close the member's new offers. It would have to list the offers at a revision, know that the member was suspended
-  at that revision or later, and cancel them by id. It would also need a subject of its own, and a cheap way to find the unfinished ones among 100,000 suspensions. This is not built
-  (`known_issue_suspension_leaves_offers_open_if_its_gateway_crashes_before_the_cancel_all`).
+- **A suspension is two steps**, the map and then a cancel, because one transaction cannot hold a large member's offers. Between the steps, proxies refuse loops with a leg of that member.
+  The second step was first an ordinary cancel-all, which had [two faults](suspension-cancel.md).
 - **Backups.** A map has no revision, and the archived log has only transactions. The archive therefore has one object for each state of the controls, named by the revision at which `backup` read it.
 
 ## Checks

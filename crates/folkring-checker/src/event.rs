@@ -169,6 +169,11 @@ pub enum Operation {
         offer_id: u64,
         member_id: u64,
     },
+    /// The cancels that follow a suspension. Record one `UNKNOWN` attempt that lasts from the first copy of the command until
+    /// the resume is acknowledged, or the run ends. It explains no later transaction.
+    SuspensionCancel {
+        member_id: u64,
+    },
 }
 
 /// One entry of a receipt.
@@ -312,7 +317,7 @@ pub struct SnapshotPage {
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Control {
     Halt,
-    /// The command cancels the member's offers, so record it also as an [`Attempt`] of [`Operation::CancelAll`].
+    /// The command cancels the member's offers, so record it also as an [`Attempt`] of [`Operation::SuspensionCancel`].
     Suspension {
         member_id: u64,
     },

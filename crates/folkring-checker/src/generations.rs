@@ -137,7 +137,9 @@ impl GenerationStart {
             unseen.map(|write| input.recording.decode_event(write.location)).chain(unresolved),
         );
         let member_ids = attempts.iter().filter_map(|attempt| match &attempt.operation {
-            Operation::CancelAll { member_id } => Some(*member_id),
+            Operation::CancelAll { member_id } | Operation::SuspensionCancel { member_id } => {
+                Some(*member_id)
+            }
             Operation::Put(put) => Some(put.terms.member_id),
             _ => None,
         });

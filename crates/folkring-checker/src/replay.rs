@@ -84,7 +84,9 @@ impl MatchKey {
         match *operation {
             Operation::Post(ref terms) => Self::Member(terms.member_id),
             Operation::Put(ref put) => Self::Member(put.terms.member_id),
-            Operation::CancelAll { member_id } => Self::Member(member_id),
+            Operation::CancelAll { member_id } | Operation::SuspensionCancel { member_id } => {
+                Self::Member(member_id)
+            }
             _ => Self::Offer(list_offer_ids(operation).max().unwrap_or(0)),
         }
     }
@@ -270,6 +272,13 @@ impl<'a> Replay<'a> {
         }
         let is_changed = |offer_id| transaction.offers.iter().any(|state| state.offer_id == offer_id);
         let timeline = &self.input.timelines[write.history_index];
+        if matches!(attempt.operation, Operation::SuspensionCancel { .. })
+            && timeline
+                .find_later_bound(attempt.received_at_us)
+                .is_some_and(|last| last < transaction.revision)
+        {
+            return false;
+        }
         list_offer_ids(&attempt.operation).all(is_changed)
             && timeline.find_observed_revision(attempt.sent_at_us) < transaction.revision
     }
@@ -302,7 +311,8 @@ impl<'a> Replay<'a> {
 
 fn track_attempt(book: &mut Book, attempt: &Attempt) {
     list_affected_offer_ids(attempt).for_each(|offer_id| book.track_offer(offer_id));
-    if let Operation::CancelAll { member_id } = attempt.operation {
+    if let Operation::CancelAll { member_id } | Operation::SuspensionCancel { member_id } = attempt.operation
+    {
         book.track_member(member_id);
     }
     if let Operation::Put(put) = &attempt.operation {

@@ -147,7 +147,7 @@ fn scan_block(block: &Block) -> Result<(Vec<AttemptSummary>, Timeline), Error> {
 
 /// A cancel-all may take several transactions, of which its result names only the last.
 pub(crate) fn is_cancel_all(attempt: &Attempt) -> bool {
-    matches!(attempt.operation, Operation::CancelAll { .. })
+    matches!(attempt.operation, Operation::CancelAll { .. } | Operation::SuspensionCancel { .. })
 }
 
 pub(crate) fn get_commit(attempt: &Attempt) -> Option<&Commit> {

@@ -50,7 +50,10 @@ impl Effect {
 /// The existing offers that `operation` names.
 pub(crate) fn list_offer_ids(operation: &Operation) -> impl Iterator<Item = u64> {
     let (offer_id, legs): (_, &[Leg]) = match operation {
-        Operation::Post(_) | Operation::Put(_) | Operation::CancelAll { .. } => (None, &[]),
+        Operation::Post(_)
+        | Operation::Put(_)
+        | Operation::CancelAll { .. }
+        | Operation::SuspensionCancel { .. } => (None, &[]),
         Operation::Edit(Edit { offer_id, .. })
         | Operation::Fill { offer_id, .. }
         | Operation::ReopenableCancel { offer_id, .. }
@@ -95,7 +98,7 @@ pub(crate) fn compute_effect(
         Operation::Cancel { offer_id, member_id } | Operation::ReopenableCancel { offer_id, member_id } => {
             return cancel_offers(book, [offer_id], member_id, revision);
         }
-        Operation::CancelAll { member_id } => {
+        Operation::CancelAll { member_id } | Operation::SuspensionCancel { member_id } => {
             let offer_ids = transaction.offers.iter().map(|state| state.offer_id);
             return cancel_offers(book, offer_ids, member_id, revision);
         }

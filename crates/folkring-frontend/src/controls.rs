@@ -6,6 +6,7 @@ use folkring_api::v1::tagged_write::Operation;
 use folkring_api::v1::{self, Outcome, Reason};
 use folkring_book::MemberId;
 use folkring_book::limits::MAX_REQUEST_ID_BYTES;
+use folkring_gateway::{ReadRequest, ReadResponse};
 use folkring_host::status::describe_controls;
 use folkring_host::token::MAX_SUBJECT_BYTES;
 use folkring_wire::admin::AdminCommand;
@@ -16,10 +17,17 @@ use tokio::time::Instant;
 use crate::Service;
 use crate::auth::Caller;
 use crate::error::{ApiError, ApiResult};
+use crate::reads::read_core;
 
-/// A cancel-all closes about 50,000 offers per second.
+/// A suspension closes about 50,000 offers per second.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(25);
 const CANCEL_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+enum CancelProgress {
+    Partial,
+    Complete,
+    MemberResumed,
+}
 
 /// Returns the change of one quota: `None` for none, and `Some(None)` for its removal.
 fn parse_quota(name: &str, value: Option<u32>, is_cleared: bool) -> ApiResult<Option<Option<u32>>> {
@@ -132,39 +140,73 @@ impl Service {
         let result = self.execute_command(AdminCommand::ChangeControls(command.clone())).await?;
         for change in command.changes {
             if let ControlChange::SuspendMember(member_id) = change {
-                self.cancel_suspended_offers(caller, member_id, command_id).await?;
+                self.complete_suspension(caller, member_id).await?;
             }
         }
         Ok(result)
     }
 
-    /// Every post of the member precedes the suspension in the log, so this cancel-all covers it. All copies of the command
-    /// use one id, so a delayed copy closes no offer that follows a resume.
+    /// If this fails, the shards find the remaining offers and have them cancelled.
+    async fn complete_suspension(&self, caller: &Caller, member_id: MemberId) -> ApiResult<()> {
+        let deadline = Instant::now() + CANCEL_TIMEOUT;
+        loop {
+            let error = match self.cancel_suspended_offers(caller, member_id).await {
+                Ok(CancelProgress::Complete) => return Ok(()),
+                Ok(CancelProgress::MemberResumed) => {
+                    return Err(ApiError::invalid_argument(format!(
+                        "member_id {member_id} has open offers, because it was resumed after this suspension had begun"
+                    )));
+                }
+                Ok(CancelProgress::Partial) => None,
+                Err(error) if matches!(error.reason, Reason::Unavailable | Reason::Overloaded) => Some(error),
+                Err(error) => return Err(error),
+            };
+            if Instant::now() >= deadline {
+                let message = format!(
+                    "member_id {member_id} is suspended, but may still have open offers; repeat the command to wait for their cancel"
+                );
+                return Err(ApiError::new(Reason::Unavailable, message));
+            }
+            if error.is_some() {
+                tokio::time::sleep(CANCEL_RETRY_DELAY).await;
+            }
+            self.authenticator.check_validity(caller)?;
+        }
+    }
+
     async fn cancel_suspended_offers(
         &self,
         caller: &Caller,
         member_id: MemberId,
-        command_id: u64,
-    ) -> ApiResult<()> {
-        let request = v1::CancelAllOffersRequest {
-            request_id: format!("suspension-{command_id:016x}"),
-            member_id: member_id.0,
+    ) -> ApiResult<CancelProgress> {
+        let Some(since) = self.core.view.borrow().map.cluster_version().since() else {
+            return self.cancel_listed_offers(caller, member_id).await;
         };
-        let deadline = Instant::now() + CANCEL_TIMEOUT;
-        loop {
-            let (result, _) = self.submit_write(caller, Operation::CancelAll(request.clone())).await?;
-            if result.outcome() == Outcome::Committed {
-                return Ok(());
-            }
-            if Instant::now() >= deadline {
-                let message = format!(
-                    "member_id {member_id} is suspended, but may still have open offers; repeat the command: {}",
-                    result.message
-                );
-                return Err(ApiError::new(Reason::Unavailable, message));
-            }
-            tokio::time::sleep(CANCEL_RETRY_DELAY).await;
-            self.authenticator.check_validity(caller)?;
+        let request = ReadRequest::CancelSuspendedOffers(since, member_id);
+        read_core!(let ReadResponse::CancelSuspendedOffers { was_resumed } = self, request);
+        Ok(if was_resumed { CancelProgress::MemberResumed } else { CancelProgress::Complete })
+    }
+
+    /// For cluster version 1, whose proxies have no cancel that a resume stops. A read waits for a map that is as new as its
+    /// revision. If that map has the suspension, the listed offers precede the resume.
+    async fn cancel_listed_offers(&self, caller: &Caller, member_id: MemberId) -> ApiResult<CancelProgress> {
+        let request = v1::ListMemberOffersRequest { member_id: member_id.0, ..Default::default() };
+        let page = self.list_member_offers(caller, request).await?;
+        if page.offers.is_empty() && page.next_page_token.is_empty() {
+            return Ok(CancelProgress::Complete);
+        }
+        if !self.core.view.borrow().map.controls().is_suspended(member_id) {
+            return Ok(CancelProgress::MemberResumed);
+        }
+        let cancels = page.offers.iter().map(|&v1::Offer { offer_id, member_id, .. }| {
+            let request_id = format!("suspension-{offer_id}");
+            let request = v1::CancelOfferRequest { request_id, member_id, offer_id, ..Default::default() };
+            self.submit_write(caller, Operation::Cancel(request))
+        });
+        let results = futures::future::try_join_all(cancels).await?;
+        match results.iter().find(|(result, _)| result.outcome() != Outcome::Committed) {
+            Some((result, _)) => Err(ApiError::new(Reason::Unavailable, result.message.clone())),
+            None => Ok(CancelProgress::Partial),
         }
     }
 }

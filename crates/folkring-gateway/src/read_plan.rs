@@ -87,6 +87,7 @@ impl ReadRequest {
             | Self::Key { .. }
             | Self::Revocations
             | Self::ClusterStatus
+            | Self::CancelSuspendedOffers(..)
             | Self::Admin(_) => {
                 unreachable!("{self:?} has no revision")
             }

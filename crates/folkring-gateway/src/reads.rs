@@ -63,6 +63,9 @@ impl Reads {
                 return Some((read_id, Task::LookUpKey(KeyHash::new(*member_id, offer_key.as_bytes()))));
             }
             ReadRequest::Revocations => return Some((read_id, Task::ReadRevocationVersion)),
+            &ReadRequest::CancelSuspendedOffers(since, member_id) => {
+                return Some((read_id, Task::CancelSuspendedOffers(since, member_id)));
+            }
             ReadRequest::ClusterStatus => self.calls.start_call(context, read_id, CallRequest::Status),
             ReadRequest::Admin(command) => {
                 self.calls.start_call(context, read_id, CallRequest::Admin(command.clone()))
@@ -113,6 +116,10 @@ impl Reads {
             (Response::Revision { commit_revision, .. }, ReadRequest::Revocations) => {
                 Ok(ReadResponse::Revision(commit_revision))
             }
+            (Response::Revision { .. }, ReadRequest::CancelSuspendedOffers(..)) => {
+                Ok(ReadResponse::CancelSuspendedOffers { was_resumed: false })
+            }
+            (Response::MemberResumed(_), _) => Ok(ReadResponse::CancelSuspendedOffers { was_resumed: true }),
             (Response::Revision { commit_revision, .. }, request) => {
                 self.commit_revision = self.commit_revision.max(commit_revision);
                 let revision = request.get_named_revision().unwrap_or(commit_revision);

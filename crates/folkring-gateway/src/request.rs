@@ -8,6 +8,7 @@ use folkring_wire::batch::CommittedBatch;
 use folkring_wire::query::{Scan, ScanCursor, ScanItems};
 use folkring_wire::status::ClusterStatus;
 use folkring_wire::task::OfferSummary;
+use folkring_wire::version::Since;
 use thiserror::Error;
 
 /// A read without a revision is linearizable.
@@ -53,6 +54,8 @@ pub enum ReadRequest {
     },
     ClusterStatus,
     Admin(AdminCommand),
+    /// Completes when the member has no open offer, or is no longer suspended.
+    CancelSuspendedOffers(Since<2>, MemberId),
 }
 
 /// Each variant answers the [`ReadRequest`] of the same name.
@@ -88,6 +91,10 @@ pub enum ReadResponse {
     ClusterStatus(Box<ClusterStatus>),
     Admin {
         map_version: u64,
+    },
+    CancelSuspendedOffers {
+        /// The member has open offers, because a resume came first.
+        was_resumed: bool,
     },
 }
 

@@ -27,6 +27,20 @@ impl Observation {
     fn build_candidate_offer(&self, offer_id: OfferId, operation: StateOperation) -> Option<CandidateOffer> {
         Some(CandidateOffer { offer_id, validated_at: self.revision, state: self.get_state()?, operation })
     }
+
+    /// Requires the answer to [`Check::OpenOffers`].
+    fn build_cancels(&self) -> impl Iterator<Item = CandidateOffer> + Clone {
+        let Answer::OpenOffers(offers) = &self.answer else {
+            unreachable!("Check::OpenOffers gives Answer::OpenOffers");
+        };
+        let (validated_at, operation) = (self.revision, StateOperation::Cancel);
+        offers.iter().map(move |&(offer_id, state)| CandidateOffer {
+            offer_id,
+            validated_at,
+            state,
+            operation,
+        })
+    }
 }
 
 impl RequestState {
@@ -202,6 +216,10 @@ impl CandidateEncoder {
                 });
                 return self.candidates.append_candidate(id, CandidateKind::CloseOffers, offers);
             }
+            Task::CancelSuspendedOffers(..) => {
+                let offers = request.observations[0].build_cancels();
+                return self.candidates.append_candidate(id, CandidateKind::CloseOffers, offers);
+            }
             Task::LookUpResult(_) | Task::LookUpKey(_) | Task::ReadRevision | Task::ReadRevocationVersion => {
                 unreachable!("a read has no candidate")
             }
@@ -225,18 +243,7 @@ impl CandidateEncoder {
                 self.candidates.append_candidate(id, CandidateKind::Loop { body: &self.body }, offers);
             }
             Operation::CancelAll { .. } => {
-                let Observation { answer: Answer::OpenOffers(offers), revision, .. } =
-                    &request.observations[1]
-                else {
-                    unreachable!("Check::OpenOffers gives Answer::OpenOffers");
-                };
-                let (validated_at, operation) = (*revision, StateOperation::Cancel);
-                let offers = offers.iter().map(|&(offer_id, state)| CandidateOffer {
-                    offer_id,
-                    validated_at,
-                    state,
-                    operation,
-                });
+                let offers = request.observations[1].build_cancels();
                 self.candidates.append_candidate(id, CandidateKind::CloseOffers, offers);
             }
             Operation::Put(put) => append_put(&mut self.candidates, put, request, id, &mut self.body),

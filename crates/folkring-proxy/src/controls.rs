@@ -5,11 +5,14 @@
 //!
 //! Under a quota of open offers, a shard counts the member's offers. The proxy adds the posts of its open batch. The
 //! leader returns a post if another batch has created an offer of the member since that count. See `journal/quotas.md`.
+//!
+//! A suspension's cancel is decided under a map that lists the member. The leader returns such a batch once it has proposed
+//! the resume, so the cancel cannot follow that in the log, however late it arrives.
 
 use folkring_book::{MemberId, Operation, Refusal};
 use folkring_role::Context;
 use folkring_wire::map::Controls;
-use folkring_wire::task::Task;
+use folkring_wire::task::{Response, Task};
 use folkring_wire::validation::Answer;
 
 use crate::Proxy;
@@ -56,7 +59,7 @@ impl RequestState {
         {
             return (count >= limit.into()).then_some(Refusal::OpenOffersExceeded { member_id, limit });
         }
-        // A suspended member has open offers until its cancel-all commits, and for longer if that command fails.
+        // A suspended member has open offers until their cancel commits.
         if controls.suspended_members.is_empty() {
             return None;
         }
@@ -71,7 +74,15 @@ impl RequestState {
     /// Replaces `decision`, which the book's rules have given, if the controls forbid the write.
     #[inline]
     pub(crate) fn apply_controls(&self, controls: &Controls, decision: Decision) -> Decision {
-        let Task::Write(write) = &self.task else { return decision };
+        let write = match (&self.task, &decision) {
+            (Task::Write(write), _) => write,
+            (&Task::CancelSuspendedOffers(since, member_id), Decision::Certify)
+                if !controls.is_suspended(member_id) =>
+            {
+                return Decision::Respond(Response::MemberResumed(since));
+            }
+            _ => return decision,
+        };
         let is_new = matches!(self.observations[0].answer, Answer::IdAbsent);
         let refusal = controls.find_refusal(&write.request).filter(|_| is_new).or_else(|| match decision {
             Decision::Certify => self.find_candidate_refusal(controls),

@@ -94,6 +94,12 @@ pub(crate) fn decide_next_step(
         },
         Task::LookUpKey(_) => Decision::Respond(build_lookup_response(request)),
         Task::Expire(_) => Decision::Certify,
+        Task::CancelSuspendedOffers(..) => match &request.observations[0] {
+            Observation { answer: Answer::OpenOffers(offers), revision, .. } if offers.is_empty() => {
+                Decision::Respond(Response::Revision { commit_revision: *revision, revocation_version: 0 })
+            }
+            _ => Decision::Certify,
+        },
         Task::ReadRevision | Task::ReadRevocationVersion => {
             unreachable!("a read of a revision is never validated")
         }

@@ -209,6 +209,13 @@ impl Proxy {
         }
     }
 
+    /// The task has no caller. The shard repeats its notice if the task fails.
+    fn admit_shard_task(&mut self, context: &mut Context, task: Task) {
+        let mut request = self.responder.pool.take_request();
+        request.task = task;
+        self.admit_request(context, request);
+    }
+
     fn start_attempt(&mut self, context: &mut Context, mut request: Request, needs_read_revision: bool) {
         if context.now >= request.deadline {
             self.refuse_request(context, request, Refusal::Unavailable);
@@ -336,9 +343,12 @@ impl RoleMachine for Proxy {
             }
             Message::ExpiryDue(offer_ids) => {
                 for chunk in offer_ids.chunks(context.settings.cancel_all_chunk_size as usize) {
-                    let mut request = self.responder.pool.take_request();
-                    request.task = Task::Expire(chunk.to_vec());
-                    self.admit_request(context, request);
+                    self.admit_shard_task(context, Task::Expire(chunk.to_vec()));
+                }
+            }
+            Message::SuspensionsIncomplete(since, member_ids) => {
+                for member_id in member_ids {
+                    self.admit_shard_task(context, Task::CancelSuspendedOffers(since, member_id));
                 }
             }
             Message::Validated { round, replies } if LogFollower::is_page_request(round) => {

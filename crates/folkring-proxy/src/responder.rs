@@ -100,7 +100,11 @@ impl Responder {
         let id_slot = match task {
             Task::Write(write) => write.digest.key.slot,
             Task::LookUpResult(key) => key.slot,
-            Task::ReadRevision | Task::ReadRevocationVersion | Task::Expire(_) | Task::LookUpKey(_) => {
+            Task::ReadRevision
+            | Task::ReadRevocationVersion
+            | Task::Expire(_)
+            | Task::LookUpKey(_)
+            | Task::CancelSuspendedOffers(..) => {
                 unreachable!("only a request with an id has a commit")
             }
         };
@@ -130,6 +134,7 @@ impl Responder {
             }
             Response::Write(WriteResult::Refused(_) | WriteResult::Unknown(_))
             | Response::ResultNotFound
+            | Response::MemberResumed(_)
             | Response::TooManyWants { .. } => true,
         }
     }

@@ -112,6 +112,10 @@ impl Proxy {
                 request.may_have_committed = true;
                 return self.revalidate_request(context, request, revision);
             }
+            (Verdict::Committed { revision, .. }, Task::CancelSuspendedOffers(..)) => {
+                context.count_event("proxy_suspension_cancel_parts");
+                return self.revalidate_request(context, request, revision);
+            }
             (Verdict::Committed { revision, .. }, _) if request.is_put_of_due_offer() => {
                 context.count_event("proxy_expiries_before_puts");
                 return self.revalidate_request(context, request, revision);

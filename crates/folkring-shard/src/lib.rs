@@ -29,6 +29,7 @@ pub mod restore;
 mod retention;
 mod scrub;
 mod slot_import;
+mod suspensions;
 mod unapplied;
 mod validator;
 
@@ -53,6 +54,7 @@ use self::reader::Reader;
 use self::rebuild::Rebuild;
 use self::replica::{Completion, FileSetId, JobOutcome, Replica};
 use self::slot_import::SlotImporter;
+use self::suspensions::SuspensionScan;
 use self::validator::Validator;
 
 /// Messages between shard replicas.
@@ -97,6 +99,7 @@ pub struct Shard {
     validator: Validator,
     reader: Reader,
     expiry_notifier: ExpiryNotifier,
+    suspension_scan: SuspensionScan,
     integrity: Integrity,
     importer: SlotImporter,
     copy_server: CopyServer,
@@ -143,6 +146,7 @@ impl Shard {
             validator: Validator::default(),
             reader: Reader::default(),
             expiry_notifier: ExpiryNotifier::default(),
+            suspension_scan: SuspensionScan::default(),
             integrity: Integrity::new(quarantine_reason),
             importer: SlotImporter::default(),
             copy_server: CopyServer::default(),
@@ -353,6 +357,7 @@ impl RoleMachine for Shard {
         }
         if is_trusted && is_current {
             self.expiry_notifier.poll(context, &self.replica.state);
+            self.suspension_scan.poll(context, &self.replica.state);
             if std::mem::take(&mut self.has_inactive_file_sets) {
                 let (directory, active) = (self.directory.clone(), self.replica.file_set);
                 let job =

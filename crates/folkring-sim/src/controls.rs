@@ -1,19 +1,19 @@
 //! An operator who sets one random control at a time and lifts it later. The checker verifies each period.
 
-use folkring_book::{MemberId, Operation, WriteRequest, WriteResult};
-use folkring_checker::event::{Control, Event, Restriction};
+use folkring_book::MemberId;
+use folkring_checker::event::{Attempt, Control, Event, Operation, Outcome, RequestKey, Restriction};
 use folkring_gateway::ReadRequest;
 use folkring_wire::admin::AdminCommand;
 use folkring_wire::map::{ControlChange, ControlCommand};
 use rand::RngExt;
 
 use crate::workload::MEMBER_COUNT;
-use crate::{Microseconds, RequestIndex, SECOND, Simulation, trace};
+use crate::{Microseconds, SECOND, Simulation, trace};
 
 enum Step {
     Set(Command),
     /// The second half of a suspension, which the front end sends.
-    CancelOffers(WriteRequest, RequestIndex),
+    CancelOffers(Command),
     Wait {
         acknowledged_at: Microseconds,
     },
@@ -33,6 +33,18 @@ pub(crate) struct ControlPeriod {
     control: Option<Control>,
     lifting_change: ControlChange,
     duration: Microseconds,
+    started_at: Microseconds,
+    cancel_timing: CancelTiming,
+}
+
+/// When the front end cancels the offers of a suspended member.
+#[derive(Clone, Copy)]
+enum CancelTiming {
+    Prompt,
+    /// As if its gateway had failed, so that the shards' notices come first.
+    Late,
+    /// The operator resumes the member without waiting for it.
+    DuringResume,
 }
 
 impl Simulation {
@@ -61,7 +73,14 @@ impl Simulation {
             }
         };
         let step = Step::Set(self.create_command(change));
-        self.control_period = Some(ControlPeriod { step, control, lifting_change, duration });
+        let cancel_timing = match limit {
+            0 => CancelTiming::Late,
+            1 => CancelTiming::DuringResume,
+            _ => CancelTiming::Prompt,
+        };
+        let started_at = self.cluster.now;
+        self.control_period =
+            Some(ControlPeriod { step, control, lifting_change, duration, started_at, cancel_timing });
         self.advance_control();
     }
 
@@ -75,25 +94,20 @@ impl Simulation {
         let Some(mut period) = self.control_period.take() else { return };
         let now = self.cluster.now;
         match &mut period.step {
-            Step::Set(command) | Step::Lift(command) if self.is_pending(command) => {
+            Step::Set(command) | Step::CancelOffers(command) | Step::Lift(command)
+                if self.is_pending(command) =>
+            {
                 self.repeat_command(command)
             }
             Step::Set(_) => {
                 period.step = match period.control {
                     Some(Control::Suspension { member_id }) => {
-                        let cancel = Operation::CancelAll { member_id: MemberId(member_id) };
-                        let request = self.workload.create_request(cancel);
-                        let request_index = self.submit_write(&request, None);
-                        Step::CancelOffers(request, request_index)
+                        self.start_cancel(&period, MemberId(member_id))
                     }
                     _ => self.start_waiting(),
                 }
             }
-            Step::CancelOffers(request, request_index) => match self.clients.get_result(*request_index) {
-                Some(WriteResult::Committed(_)) => period.step = self.start_waiting(),
-                Some(_) => *request_index = self.submit_write(request, None),
-                None => {}
-            },
+            Step::CancelOffers(_) => period.step = self.start_waiting(),
             &mut Step::Wait { acknowledged_at } if now >= acknowledged_at + period.duration => {
                 self.clients.events.extend(period.control.map(|control| {
                     let acknowledged_at_us = acknowledged_at;
@@ -103,9 +117,44 @@ impl Simulation {
                 period.step = Step::Lift(self.create_command(period.lifting_change.clone()));
             }
             Step::Wait { .. } => {}
-            Step::Lift(_) => return,
+            Step::Lift(_) => {
+                if let Some(Control::Suspension { member_id }) = period.control {
+                    self.record_suspension(MemberId(member_id), period.started_at);
+                }
+                return;
+            }
         }
         self.control_period = Some(period);
+    }
+
+    /// Under cluster version 1 the front end cancels each offer by its id, which the workload covers.
+    fn start_cancel(&mut self, period: &ControlPeriod, member_id: MemberId) -> Step {
+        if let Some(since) = self.cluster.map.cluster_version().since() {
+            let request = ReadRequest::CancelSuspendedOffers(since, member_id);
+            let mut command = Command { request, read_ids: Vec::new(), retry_time: 0 };
+            match period.cancel_timing {
+                CancelTiming::Prompt => return Step::CancelOffers(command),
+                CancelTiming::Late => {
+                    return Step::CancelOffers(Command {
+                        retry_time: self.cluster.now + 2 * SECOND,
+                        ..command
+                    });
+                }
+                CancelTiming::DuringResume => self.repeat_command(&mut command),
+            }
+        }
+        Step::Lift(self.create_command(period.lifting_change.clone()))
+    }
+
+    /// Lets the checker accept cancels of the member's offers from `started_at` until now, when its resume is acknowledged.
+    pub fn record_suspension(&mut self, member_id: MemberId, started_at: Microseconds) {
+        self.clients.events.push(Event::Attempt(Attempt {
+            request_key: RequestKey::from_scoped_id(started_at, b"suspension"),
+            sent_at_us: started_at,
+            received_at_us: self.cluster.now,
+            outcome: Outcome::Unknown,
+            operation: Operation::SuspensionCancel { member_id: member_id.0 },
+        }));
     }
 
     /// The read gives the checker the earliest revision from which the control must hold.

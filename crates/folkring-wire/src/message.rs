@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use folkring_book::{OfferId, Revision};
+use folkring_book::{MemberId, OfferId, Revision};
 use serde::{Deserialize, Serialize};
 
 pub use self::cache_reply::CacheReply;
@@ -261,6 +261,8 @@ pub enum Message {
         horizon: u64,
         last_index: u64,
     },
+    /// Shard replica to proxy: suspended members that still have open offers.
+    SuspensionsIncomplete(crate::version::Since<2>, Vec<MemberId>),
 }
 
 impl Message {
@@ -279,6 +281,7 @@ impl Message {
             | Self::AdminReply { .. }
             | Self::AcceptDisks(_)
             | Self::DisksAccepted(_)
+            | Self::SuspensionsIncomplete(..)
             | Self::ExpiryDue(_) => Channel::Bulk,
             Self::Health { nodes, .. } if nodes.is_empty() => Channel::Bulk,
             Self::Sequencer(message) => message.channel(),

@@ -4,7 +4,7 @@ mod checks;
 mod encoding;
 
 use folkring_book::{
-    KeyHash, OfferId, OfferStatus, Rejection, RequestKey, Revision, WriteRequest, WriteResult,
+    KeyHash, MemberId, OfferId, OfferStatus, Rejection, RequestKey, Revision, WriteRequest, WriteResult,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ pub use self::encoding::{append_request_id, append_response, append_text, append
 use crate::StageTimes;
 use crate::batch::RequestDigest;
 use crate::map::Authorization;
+use crate::version::Since;
 
 /// A structurally valid write with its hashes. Any thread can prepare one, which keeps this work off the
 /// gateway's event loop.
@@ -66,6 +67,8 @@ pub enum Task {
     /// Like `ReadRevision`, but it needs no shard, because it returns the stable revision without waiting.
     ReadRevocationVersion,
     LookUpKey(KeyHash),
+    /// Cancels the member's offers while it is suspended. It gives a `Revision` at which none is open, or `MemberResumed`.
+    CancelSuspendedOffers(Since<2>, MemberId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,6 +93,8 @@ pub enum Response {
         revision: Revision,
         offer: Option<OfferSummary>,
     },
+    /// The member has open offers, but is not suspended.
+    MemberResumed(Since<2>),
 }
 
 /// What the cluster knows of a key's offer even after retention has deleted it.

@@ -48,7 +48,9 @@ pub fn list_offer_ids(operation: &Operation) -> impl Iterator<Item = u64> {
         Operation::Edit(edit) => (Some(edit.offer_id), &[][..]),
         Operation::Fill { offer_id, .. } | Operation::Cancel { offer_id, .. } => (Some(*offer_id), &[][..]),
         Operation::Propose { legs, .. } => (None, &legs[..]),
-        Operation::Put(_) | Operation::ReopenableCancel { .. } => unreachable!("the generator uses no keys"),
+        Operation::Put(_) | Operation::ReopenableCancel { .. } | Operation::SuspensionCancel { .. } => {
+            unreachable!("the generator uses no keys and suspends no member")
+        }
     };
     offer_id.into_iter().chain(legs.iter().map(|leg| leg.offer_id))
 }

@@ -67,7 +67,9 @@ pub(crate) fn encode_request(request: &Request<'_>, has_text_id: bool) -> tagged
         Operation::CancelAll { member_id } => {
             tagged_write::Operation::CancelAll(v1::CancelAllOffersRequest { request_id, member_id })
         }
-        Operation::Put(_) | Operation::ReopenableCancel { .. } => unreachable!("the generator uses no keys"),
+        Operation::Put(_) | Operation::ReopenableCancel { .. } | Operation::SuspensionCancel { .. } => {
+            unreachable!("the generator uses no keys and suspends no member")
+        }
         Operation::Propose { ref legs, version_check } => tagged_write::Operation::Propose(v1::Proposal {
             proposal_id: request_id,
             legs: legs

@@ -92,7 +92,9 @@ impl HistoryBuilder {
                 self.cancel_offer(offer_id)
             }
             Operation::Put(_) => unreachable!("a test applies the write that stands for a put"),
-            Operation::CancelAll { member_id } => self.cancel_offer(member_id),
+            Operation::CancelAll { member_id } | Operation::SuspensionCancel { member_id } => {
+                self.cancel_offer(member_id)
+            }
             Operation::Propose { ref legs, .. } => {
                 let previous_legs = legs.iter().cycle().skip(legs.len() - 1);
                 commit.fills = legs

@@ -44,6 +44,22 @@ fn suspended_member_has_no_open_offer() {
 }
 
 #[test]
+fn suspension_explains_a_cancel_only_until_its_resume() {
+    for (is_after_resume, expected) in [(false, vec![]), (true, vec![Atomicity])] {
+        let mut builder = HistoryBuilder::with_offers(3);
+        builder.record_attempt(Operation::SuspensionCancel { member_id: 1 }, Outcome::Unknown);
+        builder.apply_operation(&CANCEL);
+        builder.commit_operation(create_post(1));
+        if is_after_resume {
+            builder.apply_operation(&Operation::Cancel { offer_id: 4, member_id: 1 });
+        }
+        builder.record_snapshot();
+        let report = check_events(&Header::default(), &builder.events);
+        assert_eq!(Vec::from_iter(report.violations.iter().map(|violation| violation.kind)), expected);
+    }
+}
+
+#[test]
 fn quota_limits_posts_but_not_earlier_offers() {
     let (control, fill) =
         (Control::OpenOfferQuota { limit: 1 }, Operation::Fill { offer_id: 1, member_id: 1, quantity: 1 });

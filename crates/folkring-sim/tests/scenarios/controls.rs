@@ -13,14 +13,14 @@ use crate::fixture::{
     Fixture, carries_candidates, carries_log, expect_commit, expect_rejection, run_scenario,
 };
 
-const MEMBER: MemberId = MemberId(77);
+pub const MEMBER: MemberId = MemberId(77);
 
 fn build_command(fixture: &Fixture, change: ControlChange) -> ReadRequest {
     let command = ControlCommand { command_id: fixture.cluster.now, changes: vec![change] };
     ReadRequest::Admin(AdminCommand::ChangeControls(command))
 }
 
-fn change_controls(fixture: &mut Fixture, change: ControlChange) {
+pub fn change_controls(fixture: &mut Fixture, change: ControlChange) {
     let (command, gateway) = (build_command(fixture, change), fixture.gateways[1]);
     fixture.execute_read(command, Some(gateway)).unwrap();
 }
@@ -35,18 +35,18 @@ fn submit_post(fixture: &mut Fixture, gateway: Option<NodeId>) -> RequestIndex {
     fixture.submit_write(&post, gateway)
 }
 
-fn execute_post(fixture: &mut Fixture) -> WriteResult {
+pub fn execute_post(fixture: &mut Fixture) -> WriteResult {
     let request_index = submit_post(fixture, None);
     fixture.wait_for_result(request_index)
 }
 
-fn count_open_offers(fixture: &Fixture) -> usize {
+pub fn count_open_offers(fixture: &Fixture) -> usize {
     let offers = fixture.cluster.log.list_offers_at(fixture.cluster.log.get_last_revision());
     offers.filter(|offer| offer.member_id == MEMBER && offer.status == OfferStatus::Open).count()
 }
 
 /// The proxies then learn a map only from the leader's reply to a batch.
-fn withhold_log_from_proxies(fixture: &mut Fixture) {
+pub fn withhold_log_from_proxies(fixture: &mut Fixture) {
     let proxies = fixture.cluster.list_nodes(Role::Proxy);
     fixture.intercept_messages(MessageFate::Drop, move |envelope| {
         proxies.contains(&envelope.to) && carries_log(&envelope.message)
@@ -141,20 +141,6 @@ fn suspension_refuses_a_post_in_flight_and_loops_with_the_members_offers() {
         change_controls(fixture, ControlChange::ResumeMember(member_id));
         expect_commit(fixture.execute_write(&post, None));
     });
-}
-
-/// The gateway that took the command crashes before it sends the cancel-all. See `journal/controls.md`.
-#[test]
-#[should_panic(expected = "the suspended member still has open offers")]
-fn known_issue_suspension_leaves_offers_open_if_its_gateway_crashes_before_the_cancel_all() {
-    let fixture = &mut Fixture::new(SimulationConfig::new(0, 3, 3));
-    expect_commit(execute_post(fixture));
-    assert_eq!(count_open_offers(fixture), 1);
-    change_controls(fixture, ControlChange::SuspendMember(MEMBER));
-    fixture.cycle_cluster_power();
-    fixture.wait_until_healthy();
-    fixture.run_for(60 * SECOND);
-    assert_eq!(count_open_offers(fixture), 0, "the suspended member still has open offers");
 }
 
 #[test]

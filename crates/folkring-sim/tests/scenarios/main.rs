@@ -37,5 +37,6 @@ mod stable_prefix;
 mod stable_revision;
 mod stripes;
 mod surviving_disks;
+mod suspensions;
 mod upgrades;
 mod validation;

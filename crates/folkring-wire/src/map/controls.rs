@@ -43,7 +43,7 @@ pub struct ControlCommand {
 pub enum ControlChange {
     HaltMarket,
     ResumeMarket,
-    /// The caller must then cancel the member's offers. No loop clears them meanwhile.
+    /// The member's offers are cancelled afterwards, and no loop clears them meanwhile.
     SuspendMember(MemberId),
     ResumeMember(MemberId),
     SetWriteRate(Subject, Option<u32>),

@@ -28,9 +28,11 @@ impl Task {
                 Operation::CancelAll { .. } => true,
                 operation => operation.is_dry_run(),
             },
-            Self::LookUpResult(_) | Self::LookUpKey(_) | Self::ReadRevision | Self::ReadRevocationVersion => {
-                true
-            }
+            Self::LookUpResult(_)
+            | Self::LookUpKey(_)
+            | Self::ReadRevision
+            | Self::ReadRevocationVersion
+            | Self::CancelSuspendedOffers(..) => true,
             Self::Expire(_) => false,
         }
     }
@@ -40,7 +42,7 @@ impl Task {
     /// adoption needs its key and its offer at one revision, and a count of open offers needs that of the id.
     #[inline]
     pub fn can_use_cache(&self) -> bool {
-        let Self::Write(write) = self else { return true };
+        let Self::Write(write) = self else { return !matches!(self, Self::CancelSuspendedOffers(..)) };
         match &write.request.operation {
             _ if write.counts_open_offers => false,
             Operation::CancelAll { .. } => false,
@@ -75,6 +77,9 @@ impl Task {
             // An expiry needs only the state, which the answer for a leg has without all the wants.
             Self::Expire(offer_ids) => {
                 return offer_ids.iter().for_each(|&offer_id| visit(Check::Leg { offer_id, want_index: 0 }));
+            }
+            &Self::CancelSuspendedOffers(_, member_id) => {
+                return visit(Check::OpenOffers { member_id, limit: settings.cancel_all_chunk_size });
             }
             Self::ReadRevision | Self::ReadRevocationVersion => return,
         };

@@ -8,7 +8,7 @@ use crate::backup::{Archiver, destroy_cluster, wait_until_archived};
 use crate::support::*;
 
 /// Repeats a write until the cluster has decided it.
-fn post_until_decided(api: &Api, path: &str, body: &Value) -> Value {
+pub fn post_until_decided(api: &Api, path: &str, body: &Value) -> Value {
     let mut result = Value::Null;
     wait_until(|| {
         result = api.post(path, body).body;
@@ -17,11 +17,11 @@ fn post_until_decided(api: &Api, path: &str, body: &Value) -> Value {
     result
 }
 
-fn get_post_reason(api: &Api, member_id: u64) -> Value {
+pub fn get_post_reason(api: &Api, member_id: u64) -> Value {
     post_until_decided(api, "/v1/offers", &create_post(json!({ "member_id": member_id })))["reason"].take()
 }
 
-fn count_open_offers(api: &Api, member_id: u64) -> usize {
+pub fn count_open_offers(api: &Api, member_id: u64) -> usize {
     let page = api.get(&format!("/v1/members/{member_id}/offers")).expect_success();
     page["offers"].as_array().unwrap().len()
 }
@@ -61,7 +61,7 @@ fn halt_and_suspension_refuse_writes_on_every_gateway_and_show_in_status() {
     post_until_decided(&apis[2], "/v1/market/resume", &json!({ "request_id": "first" }));
     assert_eq!(post_until_decided(&apis[0], "/v1/proposals", &proposal)["outcome"], "COMMITTED");
 
-    // More offers than one part of a cancel-all closes, while further posts are in flight.
+    // More offers than one transaction closes, while further posts are in flight.
     (0..300).for_each(|_| assert_eq!(get_post_reason(&apis[0], 7), "REASON_UNSPECIFIED"));
     std::thread::scope(|scope| {
         for api in &apis {

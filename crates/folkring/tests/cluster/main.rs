@@ -32,6 +32,7 @@ mod stored_cluster;
 mod stripes;
 mod support;
 mod surviving_disks;
+mod suspensions;
 mod time_jumps;
 mod token_file;
 mod upgrades;
