@@ -92,7 +92,8 @@ Six hosts served scale 0.02 with TLS to one generator, whose clients opened over
 | X25519 | 3.8, 3.8, 4.3 | 114, 105, 31 | 0, 0, 0 |
 
 Three shorter pairs on a quieter machine had a p99 of 6, 1,130 and 58 ms before, and 9, 28 and 25 ms after. The gain of links and of gateways was not measured.
-The Python client and other programs with the Rust client still send a P-384 key share first, so each of their connections now takes one more round trip. tonic reads only the process's default provider.
+The Python client and other programs with the Rust client still sent a P-384 key share first, which cost each connection one more round trip. tonic reads only the process's default provider, and a library that set
+it would override its program's choice, or make the program's own `install_default` fail. The client therefore does the handshake itself, in the connector that already opened its sockets.
 
 ## Advisories
 

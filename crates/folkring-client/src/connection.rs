@@ -3,6 +3,7 @@
 mod credentials;
 mod keepalive;
 mod progress;
+mod tls;
 mod verifier;
 
 use std::io;
@@ -18,18 +19,20 @@ use folkring_api::v1::{GatewayList, Reason};
 use folkring_tcp::{connect_to_any, resolve_host};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
+use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
 use tonic::client::Grpc;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Channel, ClientTlsConfig, Endpoint, Uri};
+use tonic::transport::{Channel, Endpoint, Uri};
 
 pub use self::credentials::CredentialSource;
 pub(crate) use self::credentials::decode_subject;
 use self::credentials::{Credential, parse_token};
 use self::keepalive::{KEEPALIVE_INTERVAL, KeepaliveReader};
 pub(crate) use self::progress::MessageProgress;
+use self::tls::TlsClient;
 use self::verifier::GatewayVerifier;
 use crate::{Error, Result};
 
@@ -133,29 +136,25 @@ impl Connector {
         url: &str,
         received_byte_count: Arc<AtomicUsize>,
     ) -> Result<Channel> {
-        let sockets = tower::service_fn(move |uri: Uri| {
-            let byte_count = received_byte_count.clone();
+        let uri = parse_endpoint(url)?.uri().clone();
+        let tls =
+            (uri.scheme_str() == Some("https")).then(|| self.create_tls_client(url, &uri)).transpose()?;
+        // tonic adds its own TLS to an `https` endpoint. This one's address is unused, and requests name the origin.
+        let endpoint = Endpoint::from_static("http://localhost").origin(uri.clone());
+        let sockets = tower::service_fn(move |_: Uri| {
+            let (uri, tls, byte_count) = (uri.clone(), tls.clone(), received_byte_count.clone());
             async move {
                 let (reader, writer) = open_socket(&uri).await?.into_split();
                 let reader = InspectReader::new(KeepaliveReader::new(reader), move |bytes| {
                     byte_count.fetch_add(bytes.len(), Relaxed);
                 });
-                io::Result::Ok(TokioIo::new(tokio::io::join(reader, writer)))
+                let socket = tokio::io::join(reader, writer);
+                io::Result::Ok(TokioIo::new(match tls {
+                    Some(tls) => Either::Left(tls.connect(socket).await?),
+                    None => Either::Right(socket),
+                }))
             }
         });
-        Ok(self.create_endpoint(url)?.connect_with_connector_lazy(sockets))
-    }
-
-    fn create_endpoint(&self, url: &str) -> Result<Endpoint> {
-        let mut endpoint = parse_endpoint(url)?;
-        if endpoint.uri().scheme_str() == Some("https") {
-            let tls = ClientTlsConfig::new().timeout(CONNECT_TIMEOUT);
-            let verifier = self.verifier.get_or_init(|| GatewayVerifier::from_system().map(Arc::new)).clone();
-            let verifier = verifier
-                .ok_or_else(|| reject_url(url, "needs a CA certificate, because the system has none"))?;
-            endpoint = (endpoint.tls_config_with_verifier(tls, verifier))
-                .map_err(|error| reject_url(url, &format!("has no usable TLS configuration: {error:?}")))?;
-        }
         Ok(endpoint
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
@@ -163,7 +162,16 @@ impl Connector {
             .keep_alive_timeout(PING_ACKNOWLEDGEMENT_TIMEOUT)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES)
-            .max_frame_size(MAX_FRAME_BYTES))
+            .max_frame_size(MAX_FRAME_BYTES)
+            .connect_with_connector_lazy(sockets))
+    }
+
+    fn create_tls_client(&self, url: &str, uri: &Uri) -> Result<TlsClient> {
+        let verifier = self.verifier.get_or_init(|| GatewayVerifier::from_system().map(Arc::new)).clone();
+        let verifier =
+            verifier.ok_or_else(|| reject_url(url, "needs a CA certificate, because the system has none"))?;
+        TlsClient::new(uri.host().unwrap_or_default(), verifier)
+            .ok_or_else(|| reject_url(url, "has no valid host name"))
     }
 
     /// Creates a stub that sends this connector's token over `channel`.

@@ -11,11 +11,11 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use folkring_tcp::build_crypto_provider;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
-use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -29,16 +29,7 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// An expired certificate would partition the cluster, so rotation is a command rather than a deadline.
 const CERTIFICATE_LIFETIME_DAYS: u32 = 3650;
 
-/// The provider's own first key exchange is P-384, for which ring has only generic code; see `journal/library-assumptions.md`.
-fn build_crypto_provider() -> CryptoProvider {
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
-    let mut provider = rustls::crypto::ring::default_provider();
-    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
-    provider
-}
-
-/// Makes the gRPC clients of this process prefer X25519 too. tonic takes only the process's default provider, which a library
-/// must leave to the program.
+/// For the client of S3, which takes the process's default provider. A library must leave that to the program.
 pub fn install_crypto_provider() {
     let _ = build_crypto_provider().install_default();
 }

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use rustls::NamedGroup;
+use rustls::crypto::CryptoProvider;
 use tokio::net::TcpStream;
 
 pub use self::delayed_ack::DelayedAckStream;
@@ -18,6 +20,14 @@ pub use self::resolver::resolve_host;
 
 /// The connection attempt delay of RFC 8305.
 pub const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+/// The provider's own first key exchange is P-384, for which ring has only generic code; see `journal/library-assumptions.md`.
+pub fn build_crypto_provider() -> CryptoProvider {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    provider
+}
 
 /// Returns the first connection that opens. The attempt for an address starts when the previous one has failed or has
 /// lasted for [`ATTEMPT_DELAY`]. The caller limits the time.

@@ -51,8 +51,7 @@ fn build_authorities(certificates: Vec<CertificateDer<'static>>) -> Option<Arc<A
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(certificates);
     let public_keys = roots.roots.iter().map(|root| root.subject_public_key_info.clone()).collect();
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
-    let provider = rustls::crypto::ring::default_provider();
+    let provider = folkring_tcp::build_crypto_provider();
     let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into()).build().ok()?;
     Some(Arc::new(Authorities { public_keys, verifier }))
 }
