@@ -22,7 +22,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Stop when no loop remains, instead of following the book until Ctrl-C
-    #[arg(long)]
+    #[arg(long, conflicts_with = "maximize")]
     until_idle: bool,
     /// Optimize the current book as a whole, propose the resulting loops and stop
     #[arg(long, value_name = "OBJECTIVE")]

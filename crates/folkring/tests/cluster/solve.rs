@@ -24,6 +24,7 @@ fn maximize_prefers_the_long_loop_and_reports_its_bound() {
         post_offer(&cluster, good, 1, &Vec::from_iter(wants.iter().map(|&good| (good, 1000))));
     }
     let fields = ["planned_result", "result", "upper_bound", "cleared_count", "is_complete"];
+    assert_command_fails(cluster.directory(), "solve --maximize trades --until-idle", "cannot be used with");
     let plan = run_command(cluster.directory(), "solve --maximize trades --dry-run").unwrap();
     assert_eq!(json!(fields.map(|field| &plan[field])), json!([5.0, 0.0, 5.0, 0, false]));
     let report = run_command(cluster.directory(), "solve --maximize trades --duration-s 600").unwrap();
