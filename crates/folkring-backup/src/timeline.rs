@@ -47,6 +47,15 @@ pub struct Timeline<'a> {
 }
 
 impl Timeline<'_> {
+    /// Like [`Self::read_time`], but never later than the next transaction, which can precede the copy of a snapshot.
+    pub async fn read_start_time(&self, revision: Revision) -> Result<UnixMillis> {
+        let time = self.read_time(revision).await?;
+        match self.is_continued(revision) {
+            true => Ok(self.read_time(revision.next()).await.map_or(time, |next_time| time.min(next_time))),
+            false => Ok(time),
+        }
+    }
+
     /// The time of a restorable revision.
     pub async fn read_time(&self, revision: Revision) -> Result<UnixMillis> {
         let mut ranges = self.catalog.log_ranges.iter();
@@ -390,6 +399,18 @@ mod tests {
         let name = SnapshotId { revision, start_revision: revision }.format_manifest_name();
         let manifest = crate::archive::encode_json(&Manifest { revision, parts, ..Manifest::default() });
         archive.write_bytes(&name, manifest.unwrap()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn range_starts_no_later_than_the_transaction_after_its_snapshot() {
+        for (snapshot_time, expected_time, expected_revision) in [(50, 50, 4), (300, 100, 5)] {
+            let directory = tempfile::tempdir().unwrap();
+            let archive = write_log(&directory, &[(5, 100), (6, 200)]).await;
+            write_snapshot_horizons(&archive, Revision(4), snapshot_time, &[]).await;
+            let timeline = Timeline { archive: &archive, catalog: &Catalog::read(&archive).await.unwrap() };
+            assert_eq!(timeline.read_start_time(Revision(4)).await.unwrap(), expected_time);
+            assert_eq!(timeline.find_revision(expected_time).await.unwrap(), Revision(expected_revision));
+        }
     }
 
     #[tokio::test]

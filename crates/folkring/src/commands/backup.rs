@@ -99,9 +99,10 @@ async fn print_ranges(archive: &Archive, globals: &Globals) -> Result<()> {
         let (objects, description) = match coverage {
             Coverage::Restorable => {
                 let mut times = Vec::new();
-                for (field, revision) in [("first_time", first), ("last_time", last)] {
+                let results = [timeline.read_start_time(first).await, timeline.read_time(last).await];
+                for (field, time) in ["first_time", "last_time"].into_iter().zip(results) {
                     // A damaged object must not hide the rest of the archive.
-                    let time = timeline.read_time(revision).await.map(folkring_csv::format_time);
+                    let time = time.map(folkring_csv::format_time);
                     object[field] = json!(time.as_ref().ok());
                     times.push(time.unwrap_or_else(|error| format!("an unknown time ({error:#})")));
                 }
