@@ -32,6 +32,10 @@ A sorted array replaced a tree, because the controller clones the map for each p
 - **A suspension is two steps**, the map and then a cancel, because one transaction cannot hold a large member's offers. Between the steps, proxies refuse loops with a leg of that member.
   The second step was first an ordinary cancel-all, which had [two faults](suspension-cancel.md).
 - **Backups.** A map has no revision, and the archived log has only transactions. The archive therefore has one object for each state of the controls, named by the revision at which `backup` read it.
+  That alone was late by up to one interval, or by the whole time in which no archiver ran. It became harmful when the cluster began to [complete suspensions](suspension-cancel.md): restored to just after a resume, it would have
+  cancelled the member's new offers. From cluster version 2 on, the sequencer therefore adds the controls to the log that it reads for a backup, and `backup` also records each version under its first transaction.
+  A revision in the map would have dated only the last change of an interval, and a list in each gateway would not survive its restart. Two traps: equal controls must be recorded again if their version is new,
+  because the log can show others in between, and a logged version must not hide a later one that was read a moment early.
 
 ## Checks
 

@@ -1,7 +1,10 @@
 //! Divides the cluster's committed log into archive objects.
 
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
 use folkring_book::Revision;
+use folkring_wire::ClusterMap;
 use folkring_wire::backup::BackupRequest;
 use folkring_wire::batch::{CommittedBatch, Control};
 use folkring_wire::map::{TimeFloors, TimeRewind};
@@ -53,12 +56,21 @@ pub(crate) struct LogBuffer {
     range: LogRange,
     contents: LogContents,
     byte_count: usize,
+    /// The first revision under each version of the controls, and a map that has those.
+    controls: Vec<(Revision, Arc<ClusterMap>)>,
+    last_controls_version: Option<u64>,
 }
 
 impl LogBuffer {
     pub fn new(after_revision: Revision) -> Self {
         let range = LogRange { after_revision, last_revision: after_revision };
-        Self { range, contents: LogContents::default(), byte_count: 0 }
+        Self {
+            range,
+            contents: LogContents::default(),
+            byte_count: 0,
+            controls: Vec::new(),
+            last_controls_version: None,
+        }
     }
 
     pub fn last_revision(&self) -> Revision {
@@ -84,7 +96,11 @@ impl LogBuffer {
                 rewinds.extend(new_rewinds);
             }
             self.contents.time_floors.merge_floors(&response.time_floors);
-            for batch in response.batches.into_iter().filter(|batch| !batch.transactions.is_empty()) {
+            for batch in response.batches {
+                if batch.transactions.is_empty() {
+                    self.add_controls(batch);
+                    continue;
+                }
                 ensure!(
                     batch.previous.revision <= self.last_revision(),
                     "the cluster's log has a gap after revision {}",
@@ -92,17 +108,29 @@ impl LogBuffer {
                 );
                 self.range.last_revision = batch.position.revision;
                 self.byte_count += batch.count_bytes();
-                // The servers of earlier releases also send maps, which a restore does not use.
-                let control = batch.control.filter(|control| matches!(control, Control::FillHorizon(_)));
-                self.contents.batches.push(CommittedBatch { control, ..batch });
+                self.contents.batches.push(batch);
             }
         }
         Ok(())
     }
 
+    fn add_controls(&mut self, batch: CommittedBatch) {
+        if let Some(Control::Map(map)) = batch.control
+            && let version = map.extension.admission_version
+            && self.last_controls_version.replace(version) != Some(version)
+        {
+            self.controls.push((batch.previous.revision.next(), map));
+        }
+    }
+
     /// Writes the batches as one object under `prefix`, and empties the buffer.
     pub async fn write_object(&mut self, archive: &Archive, prefix: &str) -> Result<LogRange> {
+        for (revision, map) in &self.controls {
+            archive.record_logged_controls(*revision, map).await?;
+        }
         archive.write_bytes(&self.range.format_name(prefix), encode_object(&self.contents)).await?;
-        Ok(std::mem::replace(self, Self::new(self.last_revision())).range)
+        let next =
+            Self { last_controls_version: self.last_controls_version, ..Self::new(self.last_revision()) };
+        Ok(std::mem::replace(self, next).range)
     }
 }

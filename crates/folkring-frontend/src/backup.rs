@@ -63,7 +63,11 @@ impl Service {
                 encode_value(&BackupPage { chunks, next_cursor })
             }
             BackupRequest::Log { after_revision } => {
-                read_core!(let ReadResponse::Log(batches) = self, ReadRequest::Log { after_revision });
+                let request = match self.core.view.borrow().map.cluster_version().since() {
+                    Some(since) => ReadRequest::LogWithControls(since, after_revision),
+                    None => ReadRequest::Log { after_revision },
+                };
+                read_core!(let ReadResponse::Log(batches) = self, request);
                 encode_value(&(batches, self.read_time_rewinds().await?))
             }
             BackupRequest::Completed { age_ms } => {

@@ -11,6 +11,7 @@ use folkring_wire::batch::LogGeneration;
 use folkring_wire::map::SlotSet;
 use folkring_wire::query::{MAX_REPLY_WANT_COUNT, ShardQuery};
 use folkring_wire::stream::FetchRequest;
+use folkring_wire::version::Since;
 use folkring_wire::{ClusterMap, Instant, Message, NodeId, Role, ShardId};
 
 use crate::reply_window::{ReplyWindow, Reservation, WaitingQuery, WindowId, estimate_reply_bytes};
@@ -21,7 +22,7 @@ const AVOIDANCE_TIMEOUT_COUNT: u32 = 12;
 #[derive(Clone)]
 pub(crate) enum CallRequest {
     Query { revision: Revision, query: ShardQuery },
-    Log { after_revision: Revision },
+    Log { after_revision: Revision, with_controls: Option<Since<2>> },
     Status,
     Admin(AdminCommand),
 }
@@ -230,8 +231,11 @@ impl Calls {
                     revision,
                     query,
                 },
-                CallRequest::Log { after_revision } => {
+                CallRequest::Log { after_revision, with_controls: None } => {
                     Message::FetchLog { tag, request: FetchRequest::AfterRevision(after_revision) }
+                }
+                CallRequest::Log { after_revision, with_controls: Some(since) } => {
+                    Message::FetchLog { tag, request: FetchRequest::WithControls(since, after_revision) }
                 }
                 CallRequest::Status => Message::GetStatus { tag },
                 CallRequest::Admin(command) => Message::Admin { tag, command },

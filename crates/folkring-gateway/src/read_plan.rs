@@ -18,7 +18,9 @@ impl ReadRequest {
             Self::Offers { revision, .. }
             | Self::OffersWithoutWants { revision, .. }
             | Self::Scan { revision, .. } => revision,
-            Self::Log { after_revision } | Self::Receipts { after_revision, .. } => Some(after_revision),
+            Self::Log { after_revision }
+            | Self::LogWithControls(_, after_revision)
+            | Self::Receipts { after_revision, .. } => Some(after_revision),
             _ => None,
         }
     }
@@ -80,7 +82,16 @@ impl ReadRequest {
                 )
             }
             Self::Log { after_revision } => {
-                return (ReadResponse::Log(Vec::new()), Some(CallRequest::Log { after_revision }));
+                return (
+                    ReadResponse::Log(Vec::new()),
+                    Some(CallRequest::Log { after_revision, with_controls: None }),
+                );
+            }
+            Self::LogWithControls(since, after_revision) => {
+                return (
+                    ReadResponse::Log(Vec::new()),
+                    Some(CallRequest::Log { after_revision, with_controls: Some(since) }),
+                );
             }
             Self::Revision => (ReadResponse::Revision(revision), None),
             Self::Proposal { .. }

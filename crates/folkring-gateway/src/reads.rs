@@ -190,7 +190,9 @@ impl Reads {
         let Some(read) = self.reads.get_mut(&call.read_id) else { return };
         let revision = match call.request {
             CallRequest::Query { query: ShardQuery::Receipts { after_revision, .. }, .. } => after_revision,
-            CallRequest::Query { revision, .. } | CallRequest::Log { after_revision: revision } => revision,
+            CallRequest::Query { revision, .. } | CallRequest::Log { after_revision: revision, .. } => {
+                revision
+            }
             CallRequest::Status | CallRequest::Admin(_) => Revision(0),
         };
         let build_expired =

@@ -52,6 +52,8 @@ pub enum ReadRequest {
     Log {
         after_revision: Revision,
     },
+    /// Like `Log`, and answered with that variant; see [`folkring_wire::stream::FetchRequest::WithControls`].
+    LogWithControls(Since<2>, Revision),
     ClusterStatus,
     Admin(AdminCommand),
     /// Completes when the member has no open offer, or is no longer suspended.

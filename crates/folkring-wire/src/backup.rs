@@ -27,7 +27,7 @@ pub enum BackupRequest {
     Start,
     /// Gives a [`BackupPage`], and pins `revision` on the replicas that answer.
     Page { revision: Revision, cursor: ScanCursor, end_slot: Slot, limit: u32 },
-    /// Gives a `Vec<CommittedBatch>`.
+    /// Gives a `Vec<CommittedBatch>`, from cluster version 2 on [with the controls](crate::stream::FetchRequest::WithControls).
     Log { after_revision: Revision },
     /// Tells the cluster that the archive holds every write from more than `age_ms` ago. It gives `()`.
     Completed { age_ms: u64 },

@@ -62,6 +62,9 @@ pub enum FetchRequest {
     Hints { after_index: u64, last_index: u64, slots: SlotSet, shard_id: Option<ShardId> },
     /// For a log server: the entries after this index, without any content other than an order.
     Orders { after_index: u64 },
+    /// Like `AfterRevision`, for a backup. If a batch is the first or follows a change of the controls, an empty copy of it comes
+    /// next. That copy's map has only the controls and the admission version under which the batch's transactions committed.
+    WithControls(crate::version::Since<2>, Revision),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

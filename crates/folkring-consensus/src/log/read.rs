@@ -8,7 +8,7 @@ use folkring_role::{Context, DiskLane};
 use folkring_storage::{LogIterator, LogRecord, Result};
 pub(super) use folkring_wire::batch::append_slice;
 use folkring_wire::batch::{CommittedBatch, Control, slice_batches};
-use folkring_wire::codec::decode_value;
+use folkring_wire::codec::{decode_value, encode_value};
 use folkring_wire::map::SlotSet;
 use folkring_wire::order::Order;
 use folkring_wire::sequencer::entry::{AppliedState, LogEntry};
@@ -156,7 +156,7 @@ impl EntryLog {
             | FetchRequest::Hints { after_index: index, .. } => {
                 self.find_index_point(|state| state.index() <= index)
             }
-            FetchRequest::AfterRevision(revision) => {
+            FetchRequest::AfterRevision(revision) | FetchRequest::WithControls(_, revision) => {
                 self.find_index_point(|state| state.position.revision <= revision)
             }
         };
@@ -260,8 +260,9 @@ fn read_reply(
                 (reader.read_measured(is_requested, count_reply_bytes, max_bytes)?.1, Some(slots))
             }
         }
-        FetchRequest::AfterRevision(revision) => {
-            (read_after_revision(reader, revision, stable_revision, max_bytes)?, None)
+        FetchRequest::AfterRevision(revision) | FetchRequest::WithControls(_, revision) => {
+            let adds_controls = matches!(request, FetchRequest::WithControls(..));
+            (read_after_revision(reader, revision, stable_revision, max_bytes, adds_controls)?, None)
         }
         FetchRequest::Orders { after_index } => {
             let (_, mut entries) =
@@ -285,19 +286,33 @@ fn read_after_revision(
     revision: Revision,
     stable_revision: Revision,
     max_bytes: usize,
+    adds_controls: bool,
 ) -> Result<Vec<CommittedBatch>> {
-    let (mut batches, mut byte_count) = (Vec::new(), 0);
+    let (mut batches, mut byte_count, mut added_version) = (Vec::new(), 0, None);
     while byte_count < max_bytes
+        && let map = reader.state.map.clone()
         && let Some((entry, batch)) = reader.read_entry()?
         && batch.position.revision <= stable_revision
     {
         if batch.position.revision > revision {
             byte_count += count_reply_bytes(&entry);
-            let horizon = reader.state.fill_horizon;
+            let (horizon, version) = (reader.state.fill_horizon, map.extension.admission_version);
+            let has_transactions = batch.position.revision > batch.previous.revision;
+            let copy = (adds_controls && has_transactions && added_version.replace(version) != Some(version))
+                .then(|| {
+                    let map = map.extract_controls();
+                    byte_count += encode_value(&map).len();
+                    CommittedBatch {
+                        control: Some(Control::Map(map.into())),
+                        transactions: Default::default(),
+                        ..batch
+                    }
+                });
             batches.push(CommittedBatch {
                 control: (horizon > 0).then_some(Control::FillHorizon(horizon)),
                 ..batch
             });
+            batches.extend(copy);
         }
     }
     Ok(batches)

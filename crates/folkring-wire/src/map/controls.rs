@@ -110,6 +110,14 @@ impl ClusterMap {
         self.extension.admission_version.max(self.get_revocation_version())
     }
 
+    /// A map that has only the controls and their version.
+    pub fn extract_controls(&self) -> Self {
+        let mut map = Self::default();
+        (map.extension.controls, map.extension.admission_version) =
+            (self.controls().clone(), self.extension.admission_version);
+        map
+    }
+
     /// After an error, the caller must discard the map. The leader increments `version` when it proposes it.
     pub fn change_controls(&mut self, command: ControlCommand) -> Result<(), String> {
         let extension = &mut self.extension;

@@ -173,3 +173,34 @@ fn controls_survive_a_restart_and_are_restored_as_of_the_revision() {
         assert_eq!(run_command(directory, "market status").unwrap() == expected, is_halted, "{source}");
     }
 }
+
+/// No archiver runs during the changes, so it can learn their revisions only from the log.
+#[test]
+fn restore_has_the_controls_of_each_revision_inside_one_interval_of_the_backup() {
+    let (cluster, archive) = (start_cluster(), tempfile::tempdir().unwrap());
+    let (directory, api) = (cluster.directory(), Api::for_gateway(&cluster, 0));
+    let location = archive.path().to_str().unwrap();
+    let run_and_post = |command, member_id: u64| {
+        run_command(directory, command).unwrap();
+        let revision = parse_u64(&api.post_offer(json!({ "member_id": member_id }))["version"]);
+        (format!("--revision={revision}"), run_command(directory, "market status").unwrap())
+    };
+    run_and_post("member suspend 7", 1);
+    run_command(directory, &format!("backup {location}")).unwrap();
+    let mut cases = vec![run_and_post("member resume 7", 7), run_and_post("member suspend 8", 1)];
+    // The final controls equal those of the snapshot, and no transaction follows them.
+    for command in ["member suspend 7", "member resume 8"] {
+        run_command(directory, command).unwrap();
+    }
+    cases.push(("--shards=2".to_owned(), run_command(directory, "market status").unwrap()));
+    let archiver = Archiver::start(&cluster, location);
+    wait_until_archived(&cluster, location);
+    drop(archiver);
+
+    for (option, expected) in cases {
+        destroy_cluster(&cluster);
+        run_command(directory, &format!("restore {location} {option}")).unwrap();
+        run_command(directory, "cluster start").unwrap();
+        assert_eq!(run_command(directory, "market status").unwrap(), expected, "{option}");
+    }
+}
