@@ -22,7 +22,7 @@ pub struct RecentHistory {
 }
 
 impl RecentHistory {
-    /// The log must be durable up to `index`.
+    /// A replay of the durable log must reach `index`.
     pub fn write_file(&self, file_system: &Arc<dyn FileSystem>) -> Result<()> {
         match write_atomic_file(file_system, FILE_NAME, &encode_value(self)) {
             Err(error) if error.is_disk_full() => Ok(()),
@@ -30,14 +30,15 @@ impl RecentHistory {
         }
     }
 
-    /// If the log has lost its end, the file is removed, because the log can then continue differently.
-    pub fn read_file(file_system: &Arc<dyn FileSystem>, last_log_index: u64) -> Result<Option<Self>> {
+    /// If the log has lost its end, so that the replay ends before the file's `index`, the file is removed. The entries after
+    /// `replay_end_index` would otherwise be added twice, and the log can continue differently.
+    pub fn read_file(file_system: &Arc<dyn FileSystem>, replay_end_index: u64) -> Result<Option<Self>> {
         let recent: Option<Self> = match read_atomic_file(file_system, FILE_NAME) {
             Err(error) if error.is_corruption() => None,
             Ok(None) => return Ok(None),
             contents => contents?.and_then(|data| postcard::from_bytes(&data).ok()),
         };
-        let recent = recent.filter(|recent| recent.index <= last_log_index);
+        let recent = recent.filter(|recent| recent.index <= replay_end_index);
         if recent.is_none() {
             file_system.remove_file(FILE_NAME)?;
             file_system.sync_directory()?;

@@ -85,6 +85,11 @@ fn decode_batch(record: &LogRecord) -> Result<(CommittedBatch, Option<StableMark
         .ok_or_else(|| StorageError::new_corrupt(LOG_NAME, 0, "a record does not decode"))
 }
 
+fn find_last_mark(log: &Log, start: LogPosition) -> Result<StableMark> {
+    let mut records = log.read_from(start);
+    records.try_fold(StableMark::default(), |mark, record| Ok(decode_batch(&record?)?.1.unwrap_or(mark)))
+}
+
 /// Also sets `mark` to the newest one up to that batch.
 fn read_batch_after(
     records: impl Iterator<Item = Result<LogRecord>>,
@@ -120,8 +125,8 @@ pub fn open_replica(
     let log = Log::open(&file_system, LOG_NAME, options)?;
     let start = summary.metadata.position;
     let last_record = log.read_last_record()?.as_ref().map(decode_batch).transpose()?;
-    let (last_index, mut mark) =
-        (last_record.map_or(0, |(batch, _)| batch.position.index), StableMark::default());
+    let (last_index, last_mark) = last_record.map_or((0, None), |(batch, mark)| (batch.position.index, mark));
+    let mut mark = StableMark::default();
     // A log that has lost its newest segments uses their numbers again. The checkpoint's position is then beyond its end,
     // or after records that continue the checkpoint.
     summary.log_position = summary.log_position.min(log.get_end_position());
@@ -136,7 +141,12 @@ pub fn open_replica(
     // Opening the history deletes the runs outside the manifest, so a lost checkpoint is detected first.
     let mut next_batch = first_batch?;
     let (mut log_runs, mut saved_hashes) = (LogRuns::default(), None);
-    if let Some(RecentHistory { index, runs, hashes }) = RecentHistory::read_file(&file_system, last_index)? {
+    // Only a torn group ends without a mark.
+    let (stable_position, _) = last_mark.map_or_else(|| find_last_mark(&log, summary.log_position), Ok)?;
+    let replay_end_index = stable_position.index.max(start.index).min(last_index);
+    if let Some(RecentHistory { index, runs, hashes }) =
+        RecentHistory::read_file(&file_system, replay_end_index)?
+    {
         log_runs = runs.recover_runs(&*file_system, &mut summary.manifest, start.revision.0)?;
         saved_hashes = (index > start.index).then_some((index, hashes));
     }

@@ -1,5 +1,6 @@
 //! Crashes, and disks that are slow, failing, empty or corrupt.
 
+use folkring_book::Revision;
 use folkring_role::DiskLane;
 use folkring_storage::FileSystem;
 use folkring_wire::batch::Control;
@@ -128,6 +129,40 @@ fn restart_replays_only_the_history_that_no_intact_run_has() {
         cluster.get_counter(replica, "shard_replayed_entries")
     });
     assert!(entry_counts[0] < entry_counts[1] / 2, "{entry_counts:?}");
+}
+
+/// Only the damaged record says that the slices before it are stable, so the replay ends before the index of the saved history.
+#[test]
+fn restart_does_not_count_history_twice_after_the_log_has_lost_its_last_stable_mark() {
+    let (mut cluster, replica) = start_without_checkpoints();
+    cluster.max_stable_revision = cluster.get_revision();
+    cluster.commit_transactions(100);
+    cluster.wait_until_durable();
+    cluster.max_stable_revision = Revision(u64::MAX);
+    cluster.run_for(RETENTION_MS);
+    cluster.commit_batch(1, None);
+    cluster.run_for(RETENTION_MS);
+    cluster.cut_power(replica);
+    let disk = &cluster.disks[&replica];
+    let find_last_record_byte = |name: String| {
+        let file = disk.open_file(&name).unwrap();
+        let mut contents = vec![0; file.get_length().unwrap() as usize];
+        file.read_at(0, &mut contents).unwrap();
+        // An unused segment has only a header.
+        let offset = contents.iter().rposition(|&byte| byte != 0).filter(|&offset| offset > 32)?;
+        Some((name, offset as u64))
+    };
+    let segment_names = disk.list_files().unwrap().into_iter().filter(|name| name.contains(".slices-"));
+    let (name, offset) = segment_names.filter_map(find_last_record_byte).max().unwrap();
+    disk.corrupt_byte(&name, offset).unwrap();
+    cluster.start_replica(replica);
+    cluster.commit_batch(0, Some(Control::CompareHashes));
+    cluster.run_for(RETENTION_MS);
+    assert_eq!(
+        ["shard_corrupt_at_start", "shard_quarantines"].map(|name| cluster.count_events(name)),
+        [0, 0]
+    );
+    cluster.assert_all_current();
 }
 
 #[test]
