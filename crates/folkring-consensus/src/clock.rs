@@ -10,6 +10,7 @@ use std::time::Duration;
 use folkring_book::UnixMillis;
 use folkring_role::Context;
 use folkring_wire::Instant;
+use folkring_wire::map::ExpiryTimes;
 use folkring_wire::sequencer::membership::RaftId;
 
 use crate::Consensus;
@@ -26,14 +27,21 @@ const MAX_DRIFT_DIVISOR: u64 = 1_000;
 pub(crate) struct BoundedClock {
     /// The limit in microseconds, and [`Context::boot_clock`] when it was computed.
     limit: Option<(u64, Instant)>,
+    /// The committed log time when `limit` was computed.
+    log_time: UnixMillis,
 }
 
 impl BoundedClock {
+    /// The limit without any slew, and the microseconds by which it has advanced since it was computed.
+    fn continue_limit(&self, context: &Context) -> Option<(u64, u64)> {
+        let (limit_us, updated_at) = self.limit?;
+        let elapsed_us = context.boot_clock.0.saturating_sub(updated_at.0);
+        Some((limit_us + elapsed_us, elapsed_us))
+    }
+
     fn read_us(&self, context: &Context) -> u64 {
-        let limit_us = self.limit.map_or(u64::MAX, |(limit_us, updated_at)| {
-            let elapsed_us = context.boot_clock.0.saturating_sub(updated_at.0);
-            limit_us + elapsed_us + elapsed_us / SLEW_DIVISOR
-        });
+        let limit = self.continue_limit(context);
+        let limit_us = limit.map_or(u64::MAX, |(limit_us, elapsed_us)| limit_us + elapsed_us / SLEW_DIVISOR);
         limit_us.min(context.wall_clock * 1_000)
     }
 
@@ -41,9 +49,14 @@ impl BoundedClock {
         self.read_us(context) / 1_000
     }
 
-    /// Neither a fast clock that was outvoted nor what the limit gained toward one carries over to a later step.
-    fn advance_limit(&mut self, context: &Context, confirmed_time: UnixMillis) {
-        self.limit = Some((self.read_us(context).max(confirmed_time * 1_000), context.boot_clock));
+    /// The limit falls to the wall clock when a new log time agrees with that clock. So neither a fast clock that was outvoted nor
+    /// what the limit gained toward one carries over to a later step, and a clock that was briefly behind regains its time at once.
+    fn advance_limit(&mut self, context: &Context, times: ExpiryTimes) {
+        let is_wall_clock_confirmed = std::mem::replace(&mut self.log_time, times.log_time) != times.log_time
+            && context.wall_clock.abs_diff(times.clock_time) <= CLOCK_TOLERANCE_MS;
+        let kept_limit = self.continue_limit(context).filter(|_| !is_wall_clock_confirmed);
+        let min_limit_us = kept_limit.map_or(0, |(limit_us, _)| limit_us).max(times.confirmed_time * 1_000);
+        self.limit = Some((self.read_us(context).max(min_limit_us), context.boot_clock));
     }
 }
 
@@ -100,7 +113,7 @@ struct ClockReading {
 impl Consensus {
     pub(crate) fn update_clocks(&mut self, context: &Context) {
         let times = self.applied().get_expiry_times();
-        self.clock.advance_limit(context, times.confirmed_time);
+        self.clock.advance_limit(context, times);
         self.jump_detector.observe_log_time(context, times.log_time);
         if !self.jump_detector.has_seen_current_log && times.log_time > 0 {
             self.jump_detector.has_seen_current_log =
@@ -208,9 +221,18 @@ mod tests {
             // The log time is set back, and the clock steps to the earlier time again.
             [8_000, 58_050, 58_050, 58_050],
             [9_000, 802_000, 58_050, 59_150],
+            [10_000, 60_050, 60_050, 60_050],
+            // The log stands still. A clock that is behind, even at the log time, regains the elapsed time and no more.
+            [30_000, 7, 60_050, 7],
+            [31_000, 60_050, 60_050, 60_050],
+            [32_000, 82_050, 60_050, 82_050],
+            [33_000, 7, 60_050, 7],
+            // An old entry commits, and does not confirm the slow clock.
+            [34_000, 7, 60_100, 7],
+            [35_000, 900_000, 60_100, 85_150],
         ] {
             (context.boot_clock, context.wall_clock) = (Instant(boot_clock_ms * 1_000), wall_clock);
-            clock.advance_limit(&context, log_time);
+            clock.advance_limit(&context, ExpiryTimes::new(log_time, None));
             assert_eq!(clock.read_ms(&context), expected, "boot_clock_ms is {boot_clock_ms}");
         }
     }

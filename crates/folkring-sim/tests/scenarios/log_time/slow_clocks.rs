@@ -171,20 +171,21 @@ fn log_time_regains_a_short_standstill_at_once() {
     });
 }
 
-/// The bounded clock of `wrong` stays behind, and the leader cannot measure the time before its own start.
-#[test]
-#[should_panic(expected = "the downtime counts as a jump")]
-fn known_issue_briefly_slow_clock_turns_downtime_into_a_jump_while_a_sequencer_is_down() {
+/// The log stands still for 20 s, and then only two sequencers vote. The clock of one of them takes `offsets_ms` in turn, and that
+/// sequencer starts again with the first if `restarts` is set.
+fn assert_downtime_is_no_jump(restarts: bool, offsets_ms: &[i64]) {
     run_scenario(|fixture| {
         let offer = post_expiring_offer(fixture, 10_000);
         let sequencers = fixture.list_sequencers();
         let (wrong, right) = (sequencers[0], sequencers[1]);
-        sequencers.iter().for_each(|&node_id| fixture.cluster.crash_node(node_id, CrashKind::Kill));
+        for &node_id in &sequencers[usize::from(!restarts)..] {
+            fixture.cluster.crash_node(node_id, CrashKind::Kill);
+        }
         fixture.run_for(20 * SECOND);
         let machine_id = fixture.get_machine(wrong);
-        fixture.cluster.restart_node(wrong);
-        for offset_ms in [-600_000, 0] {
+        for &offset_ms in offsets_ms {
             fixture.cluster.clock_offsets_ms.insert(machine_id, offset_ms);
+            fixture.cluster.restart_node(wrong);
             fixture.run_for(500 * MILLISECOND);
         }
         fixture.cluster.restart_node(right);
@@ -192,4 +193,21 @@ fn known_issue_briefly_slow_clock_turns_downtime_into_a_jump_while_a_sequencer_i
         assert!(fixture.cluster.map.extension.time_jump.is_none(), "the downtime counts as a jump");
         assert_eq!(get_offer_status(fixture, &offer), OfferStatus::Expired);
     });
+}
+
+#[test]
+fn briefly_slow_clock_does_not_turn_downtime_into_a_jump_while_a_sequencer_is_down() {
+    // An offset of 20 s puts the clock at the log time.
+    for offset_ms in [-600_000, -20_000] {
+        for restarts in [true, false] {
+            assert_downtime_is_no_jump(restarts, &[0, offset_ms, 0]);
+        }
+    }
+}
+
+/// The two sequencers see the same as if the second had started during a wrong forward step of all clocks.
+#[test]
+#[should_panic(expected = "the downtime counts as a jump")]
+fn known_issue_start_with_a_slow_clock_turns_downtime_into_a_jump_while_a_sequencer_is_down() {
+    assert_downtime_is_no_jump(true, &[-600_000, 0]);
 }
