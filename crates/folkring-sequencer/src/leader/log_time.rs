@@ -92,7 +92,9 @@ impl ClockState {
             return create_jump(self.jump.map_or(new_kind, |jump| jump.kind), clocks.lower_bound);
         }
         let time = clocks.upper_bound;
-        if time >= self.time.saturating_sub(CLOCK_TOLERANCE_MS) {
+        // A correction that is within the tolerance can still take back most of a small jump.
+        let tolerance_ms = self.jump.map_or(u64::MAX, |jump| jump.size_ms() / 2).min(CLOCK_TOLERANCE_MS);
+        if time >= self.time.saturating_sub(tolerance_ms) {
             return ClockEvent::Advance(next_time);
         }
         let Some(TimeJump { kind, .. }) = self.jump else {

@@ -233,6 +233,18 @@ fn seconds_that_remain_of_a_corrected_step_count_only_gradually() {
 }
 
 #[test]
+fn small_jump_ends_when_the_clocks_are_corrected_by_less_than_the_tolerance() {
+    run_scenario(|fixture| {
+        let offer = post_expiring_offer(fixture, 6_000);
+        step_running_clocks(fixture, 5_800);
+        assert!(has_jump(fixture));
+        step_running_clocks(fixture, 1_000);
+        assert!(!has_jump(fixture), "the jump has outlasted the correction");
+        expect_commit(attempt_fill(fixture, &offer));
+    });
+}
+
+#[test]
 fn jump_is_a_problem_only_while_an_offer_expires_inside_it() {
     run_scenario(|fixture| {
         post_expiring_offer(fixture, 400 * DAY_MS);
