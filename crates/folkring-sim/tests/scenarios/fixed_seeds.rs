@@ -31,19 +31,22 @@ const RECOVERY_BRANCHES: &[&str] = &[
 
 #[test]
 fn fixed_seeds_pass_and_reach_the_recovery_branches() {
-    let mut missing_names = RECOVERY_BRANCHES.to_vec();
-    // Some branches occur in only 2% of the seeds, so further seeds run until each has been reached.
+    let mut rare_branches = Vec::from_iter(RECOVERY_BRANCHES.iter().map(|&name| (name, 0)));
+    // Each branch must occur in one seed of 100. The rarest occurs in three, so the first 100 can miss it by chance.
     for seeds in std::iter::once(0..100).chain((100..500).step_by(10).map(|first| first..first + 10)) {
-        let summary = run_seeds(seeds, 2, &RunOptions::default());
+        let summary = run_seeds(seeds.clone(), 2, &RunOptions::default());
         if let Some(failure) = summary.failures.first() {
             panic!("{}\nreplay with: {}", failure.message, failure.format_replay_command());
         }
-        missing_names.retain(|&name| summary.counters.get(name).is_none_or(|count| *count == 0));
-        if missing_names.is_empty() {
+        rare_branches.retain_mut(|(name, seed_count)| {
+            *seed_count += summary.reaching_seed_counts.get(name).unwrap_or(&0);
+            *seed_count * 100 < seeds.end
+        });
+        if rare_branches.is_empty() {
             return;
         }
     }
-    panic!("no seed reached {missing_names:?}");
+    panic!("fewer than 1% of the seeds reached these branches: {rare_branches:?}");
 }
 
 #[test]
