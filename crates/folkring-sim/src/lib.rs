@@ -20,6 +20,7 @@ mod restart;
 mod runner;
 mod simulation;
 mod time_source;
+mod upgrade;
 mod verification;
 mod width;
 mod workload;
@@ -35,6 +36,7 @@ pub use faults::FaultKind;
 pub use restart::PlannedStop;
 pub use runner::{RunOptions, SeedFailure, Summary, run_seed, run_seeds};
 pub use simulation::Simulation;
+pub use upgrade::VersionKind;
 pub use width::LayoutKind;
 pub use workload::Workload;
 

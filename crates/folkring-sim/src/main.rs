@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, num::NonZero, process::ExitCode, time::Instant}
 use clap::{Parser, Subcommand};
 use folkring_sim::{
     BudgetRun, FailoverOptions, FailureSignal, FaultKind, LayoutKind, MILLISECOND, RunOptions, SECOND,
-    SeedFailure, Simulation, Summary, measure_failover, run_seed, run_seeds,
+    SeedFailure, Simulation, Summary, VersionKind, measure_failover, run_seed, run_seeds,
 };
 
 /// That of `folkring.toml`.
@@ -28,6 +28,9 @@ struct Arguments {
     /// The layouts from which a seed selects.
     #[arg(long, global = true, value_enum, default_value_t)]
     layout: LayoutKind,
+    /// The cluster versions from which a seed selects.
+    #[arg(long, global = true, value_enum, default_value_t)]
+    versions: VersionKind,
 }
 
 #[derive(Subcommand)]
@@ -113,13 +116,14 @@ fn print_failures(summary: &Summary) {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, include: included_faults, exclude: excluded_faults, machines, layout } =
+    let Arguments { command, include: included_faults, exclude: excluded_faults, machines, layout, versions } =
         Arguments::parse();
     let options = RunOptions {
         is_traced: false,
         included_faults,
         excluded_faults,
         layout,
+        versions,
         machine_count: machines.map(usize::from),
     };
     let machine_count = options.machine_count.unwrap_or(100);

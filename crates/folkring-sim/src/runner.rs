@@ -12,8 +12,8 @@ use folkring_wire::query::ScanTable;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
 use crate::{
-    FaultKind, LayoutKind, MILLISECOND, Random, SECOND, Simulation, SimulationConfig, cluster::add_counters,
-    faults::FaultInjector, width::select_layout,
+    FaultKind, LayoutKind, MILLISECOND, Random, SECOND, Simulation, SimulationConfig, VersionKind,
+    cluster::add_counters, faults::FaultInjector, upgrade::RollingUpgrade, width::select_layout,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -26,6 +26,7 @@ pub struct RunOptions {
     /// Replaces the random cluster with the production topology of this size.
     pub machine_count: Option<usize>,
     pub layout: LayoutKind,
+    pub versions: VersionKind,
 }
 
 #[derive(Debug)]
@@ -55,6 +56,7 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> BTreeMap<&'static str, u64> 
         (config.machine_count, config.topology) = (machine_count, Default::default());
     }
     let changes_layout = select_layout(&mut config, options.layout);
+    let mut upgrade = RollingUpgrade::select(&mut config, options.versions);
     // A few kinds at a high rate reach deeper states than all kinds at once.
     let kind_count = random.random_range(1..=6);
     let candidates = if options.included_faults.is_empty() {
@@ -78,7 +80,10 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> BTreeMap<&'static str, u64> 
     if changes_layout {
         simulation.request_random_width();
     }
-    run_with_faults(&mut simulation, random, &fault_kinds, options);
+    run_with_faults(&mut simulation, random, &fault_kinds, upgrade.as_mut(), options);
+    if let Some(upgrade) = &mut upgrade {
+        upgrade.complete_finalization(&mut simulation);
+    }
     if random.random_bool(0.3) {
         require_progress_without_one_machine(&mut simulation);
     }
@@ -109,6 +114,7 @@ fn run_with_faults(
     simulation: &mut Simulation,
     random: &mut Random,
     fault_kinds: &[FaultKind],
+    mut upgrade: Option<&mut RollingUpgrade>,
     options: &RunOptions,
 ) {
     let mut injector = FaultInjector::default();
@@ -128,6 +134,9 @@ fn run_with_faults(
         {
             injector.inject_fault(simulation, *kind);
             simulation.cluster.count_event("simulated_faults");
+        }
+        if let Some(upgrade) = &mut upgrade {
+            upgrade.run_step(simulation);
         }
         simulation.run_for(random.random_range(0..maximum_interval));
         injector.run_due_repairs(&mut simulation.cluster);
