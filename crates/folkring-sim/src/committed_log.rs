@@ -28,6 +28,8 @@ pub struct LoggedTransaction {
     pub slots: Vec<Slot>,
     pub receipt: Option<Receipt>,
     pub request_key: Option<RequestKey>,
+    /// It only records the rejection of the request with `request_key`.
+    pub is_rejection: bool,
     /// The closed offer that a put has adopted, with its key.
     pub adopted_offer: Option<Offer>,
 }
@@ -185,6 +187,7 @@ impl CommittedLog {
                     slots,
                     receipt,
                     request_key: transaction.compute_request_key(),
+                    is_rejection: matches!(transaction.detail, Detail::Rejection(_)),
                     adopted_offer: match transaction.detail {
                         Detail::UnchangedOffer { offer, is_adoption: true } => {
                             Some(decode_value::<StoredOffer>(offer).into_offer())

@@ -230,10 +230,9 @@ impl Simulation {
                 self.clients.requests[first_index..].iter().filter(|state| is_unresolved(&state.result));
             // That refusal outlasts the faults. After an earlier attempt without a result, the client reports `UNKNOWN`.
             let states = states.filter(|state| {
-                let last_result = state.attempts.last().and_then(|attempt| attempt.result.as_ref());
                 let is_expiry_unconfirmed = matches!(
-                    last_result,
-                    Some((WriteResult::Refused(folkring_book::Refusal::ExpiryUnconfirmed { .. }), _))
+                    state.final_failure,
+                    Some(WriteResult::Refused(folkring_book::Refusal::ExpiryUnconfirmed { .. }))
                 );
                 // A front end would refuse the token.
                 let is_revoked =

@@ -39,6 +39,8 @@ pub struct Request {
     pub attempts: Vec<Attempt>,
     /// What the client reported to its caller.
     pub result: Option<WriteResult>,
+    /// The failure after which the client gave up. With hedging, it need not be that of the last attempt.
+    pub(crate) final_failure: Option<WriteResult>,
 }
 
 impl Clients {
@@ -52,7 +54,12 @@ impl Clients {
         let request_index = RequestIndex(self.requests.len());
         let result = PreparedWrite::new(request.clone(), &mut Vec::new()).err().map(WriteResult::Rejected);
         let is_valid = result.is_none();
-        self.requests.push(Request { request: request.clone(), attempts: Vec::new(), result });
+        self.requests.push(Request {
+            request: request.clone(),
+            attempts: Vec::new(),
+            result,
+            final_failure: None,
+        });
         match fixed_gateway {
             _ if !is_valid => {}
             Some(gateway) => {
@@ -251,6 +258,7 @@ impl Clients {
         let scheduler = &mut self.writers[writer_index].scheduler;
         let Some((write, decision)) = scheduler.handle_failure(tag, failure, cluster.now) else { return };
         let state = &mut self.requests[write.payload.0];
+        state.final_failure = Some(result.clone());
         if decision == RetryDecision::ReportUnknown {
             return state.result = Some(TIMEOUT);
         }

@@ -5,6 +5,7 @@ use folkring_book::Revision;
 use folkring_machine_log::MachineLog;
 use folkring_sequencer::Sequencer;
 use folkring_shard::Shard;
+use folkring_wire::batch::Position;
 use folkring_wire::report::DurableReport;
 use folkring_wire::{NodeId, Role};
 
@@ -98,14 +99,22 @@ impl Cluster {
 
     /// The end of a running replica's log, which it has applied as far as it is stable.
     pub fn get_logged_revision(&mut self, replica: NodeId) -> Option<Revision> {
-        Some(self.get_host(replica).process.as_mut()?.node.as_role::<Shard>()?.0.get_log_end().revision)
+        Some(self.get_log_end(replica)?.revision)
+    }
+
+    fn get_log_end(&mut self, replica: NodeId) -> Option<Position> {
+        Some(self.get_host(replica).process.as_mut()?.node.as_role::<Shard>()?.0.get_log_end())
     }
 
     /// Requires that a replica with an undamaged disk has recovered every transaction that it reported.
     pub(super) fn verify_recovered_replica(&mut self, node_id: NodeId) {
-        let (end, host) = (self.get_logged_revision(node_id), &self.hosts[&node_id]);
+        let (end, host) = (self.get_log_end(node_id), &self.hosts[&node_id]);
         let (Role::Shard(shard_id), Some(end)) = (host.role, end) else { return };
         if host.has_lost_synced_data || self.get_process_counter(node_id, "node_unreadable_files") > 0 {
+            return;
+        }
+        // The replica may have deleted what a recovery has dropped, which the reference log does not know yet.
+        if self.log.is_in_later_generation(end.index) {
             return;
         }
         let was_always_owned =
@@ -113,7 +122,7 @@ impl Cluster {
         let reported =
             self.log.transactions.iter().take_while(|logged| logged.revision <= host.reported_revision);
         let lost = reported
-            .skip_while(|logged| logged.revision <= end)
+            .skip_while(|logged| logged.revision <= end.revision)
             .find(|transaction| transaction.slots.iter().any(was_always_owned));
         assert!(lost.is_none(), "replica {node_id} lost a transaction that it reported as durable\n{lost:?}");
     }

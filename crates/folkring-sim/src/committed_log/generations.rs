@@ -126,6 +126,11 @@ impl CommittedLog {
         self.apply_pending(now);
     }
 
+    /// Whether `index` is in a generation that this log has not entered yet.
+    pub(crate) fn is_in_later_generation(&self, index: u64) -> bool {
+        LogGeneration::from_index(index) > self.generations.current
+    }
+
     pub fn dropped_revisions(&self) -> &BTreeSet<Revision> {
         &self.generations.dropped_revisions
     }

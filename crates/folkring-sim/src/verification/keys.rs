@@ -63,7 +63,9 @@ impl<'a> KeyModel<'a> {
             let Operation::Cancel { offer_id, .. } = state.request.operation else { return None };
             Some((state.request.compute_key(), offer_id))
         }));
-        for logged in log.transactions.iter().filter(|logged| logged.changes.is_empty()) {
+        for logged in
+            log.transactions.iter().filter(|logged| logged.changes.is_empty() && !logged.is_rejection)
+        {
             if let Some(&offer_id) = logged.request_key.and_then(|key| cancels.get(&key))
                 && model
                     .find_version(offer_id, logged.revision)
