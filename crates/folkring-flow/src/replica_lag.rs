@@ -1,8 +1,11 @@
 //! How far the replicas' state is behind what their machines have synced.
 //!
-//! The lag is the time in which the log grew from a replica's applied revision to its shard's durable one. With one
+//! The lag is the time in which the stable log grew from a replica's applied revision to its shard's durable one. With one
 //! replica down or far behind, the slower of the other two therefore counts. With two down, the durable revision stops
-//! too, so there is no lag, and the shard is fenced instead. A pause of the log leaves the replicas no work, so it is no lag either.
+//! too, so there is no lag, and the shard is fenced instead.
+//!
+//! Replicas apply only stable entries. A pause of the stable revision leaves them no work, so it is no lag either, although the
+//! commits may continue. See `journal/waits-instead-of-refusals.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +18,7 @@ const HISTORY_DURATION: Duration = Duration::from_millis(1_500);
 
 #[derive(Default)]
 pub struct ReplicaLagMeter {
-    /// Commit revisions, oldest first, on a clock that stops while the log does.
+    /// Stable revisions, oldest first, on a clock that stops while they do.
     history: VecDeque<(Instant, Revision)>,
     sampled_at: Instant,
     lag: Duration,
@@ -26,7 +29,7 @@ impl ReplicaLagMeter {
     pub fn measure_lag(
         &mut self,
         now: Instant,
-        commit_revision: Revision,
+        stable_revision: Revision,
         shards: impl Iterator<Item = [(Revision, Revision); 3]>,
     ) -> Duration {
         if now < self.sampled_at + SAMPLE_PERIOD {
@@ -34,13 +37,13 @@ impl ReplicaLagMeter {
         }
         let step = now.duration_since(std::mem::replace(&mut self.sampled_at, now)).min(2 * SAMPLE_PERIOD);
         let (mut now, last_revision) = self.history.back().copied().unwrap_or_default();
-        if commit_revision > last_revision {
+        if stable_revision > last_revision {
             now = now + step;
             self.history.retain(|&(time, _)| now < time + HISTORY_DURATION);
-            self.history.push_back((now, commit_revision));
+            self.history.push_back((now, stable_revision));
         }
-        let find_commit_time = |revision| {
-            let index = self.history.partition_point(|&(_, committed)| committed < revision);
+        let find_stable_time = |revision| {
+            let index = self.history.partition_point(|&(_, stable)| stable < revision);
             self.history.get(index).map_or(now, |&(time, _)| time)
         };
         let compute_majority_lag = |replicas: [(Revision, Revision); 3]| {
@@ -49,7 +52,7 @@ impl ReplicaLagMeter {
                     revisions.sort_unstable();
                     revisions[1]
                 });
-            find_commit_time(durable).duration_since(find_commit_time(applied.next()))
+            find_stable_time(durable).duration_since(find_stable_time(applied.next()))
         };
         self.lag = shards.map(compute_majority_lag).max().unwrap_or_default();
         self.lag

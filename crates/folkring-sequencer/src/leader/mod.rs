@@ -162,7 +162,7 @@ impl Leader {
         };
         let shards =
             state.map.list_shards().map(|shard_id| state.map.get_replicas(shard_id).map(get_progress));
-        let replica_lag = self.replica_lag.measure_lag(context.now, state.position.revision, shards);
+        let replica_lag = self.replica_lag.measure_lag(context.now, stable_revision, shards);
         let load_percent = self.entry_barrier.get_tick(context).load_percent;
         self.credits.record_demand(context, proxy, demand, load_percent, replica_lag);
     }
