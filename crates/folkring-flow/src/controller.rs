@@ -46,6 +46,8 @@ const LIMITED_RATE_FACTOR: f64 = 0.75;
 /// The most that they guarantee with scarce credits, in units of the planned requests. The gateways' shares are uneven, and their
 /// writes arrive together in each tick, so the planned rate itself would delay a planned burst.
 const PLANNED_RATE_FACTOR: f64 = 1.25;
+/// Stale filters reject about half of the requests, which leaves room for bursts within the plan. Without them, the plan is this much larger.
+const UNFILTERED_PLAN_FACTOR: f64 = 1.5;
 /// Scarce credits mean an overload if, relative to the throughput before them, the completed writes exceed the first
 /// factor, and the second together with the waiting ones. A leader without a reserve completes no more than before.
 const MIN_OVERLOAD_RATE_FACTOR: f64 = 0.9;
@@ -58,6 +60,9 @@ const DRAIN_INTERVAL: Duration = Duration::from_millis(1_500);
 /// The credits fall to zero while the replicas' lag rises through this range. Their reports are up to 200 ms old,
 /// and at a lag of 1 s their machine logs stop reporting for them, which stalls every write.
 const REPLICA_LAG_S: std::ops::Range<f64> = 0.3..0.75;
+/// The leader logs the inputs of its grant, at most once per interval, while writes wait this long for credits.
+const MIN_LOGGED_WAIT: Duration = Duration::from_millis(100);
+const LOG_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Sample {
     start: Instant,
@@ -79,6 +84,12 @@ struct Estimate {
 
 pub(crate) fn compute_target_latency(base_latency: Duration) -> Duration {
     base_latency + base_latency.saturating_sub(QUEUE_DELAY).clamp(QUEUE_DELAY, MAX_QUEUE_DELAY)
+}
+
+/// The most writes that pass the gateways in a planned load with its bursts.
+fn compute_planned_weight_per_s(context: &Context) -> f64 {
+    let factor = if context.map().wide().write_gateways_follow_log { 1.0 } else { UNFILTERED_PLAN_FACTOR };
+    factor * context.map().get_expected_load().requests_per_s as f64
 }
 
 impl Estimate {
@@ -113,6 +124,7 @@ pub struct CreditController {
     /// The mean throughput before the credits began to limit the load.
     ordinary_weight_per_s: f64,
     overloaded_until: Instant,
+    next_log_at: Instant,
     grant: Option<Grant>,
 }
 
@@ -133,6 +145,7 @@ impl CreditController {
             base_latency_limit: None,
             ordinary_weight_per_s: 0.0,
             overloaded_until: now,
+            next_log_at: now,
             grant: None,
         }
     }
@@ -154,7 +167,7 @@ impl CreditController {
 
     /// Whether more writes pass the gateways' filters than the cluster is planned to receive.
     pub fn exceeds_plan(&self, context: &Context) -> bool {
-        self.estimate.peak_weight_per_s > context.map().get_expected_load().requests_per_s as f64
+        self.estimate.peak_weight_per_s > compute_planned_weight_per_s(context)
     }
 
     /// `load_percent` is that of the busiest role.
@@ -185,6 +198,29 @@ impl CreditController {
         context.set_gauge("sequencer_base_latency_us", self.estimate.base_latency.as_micros() as u64);
         context.set_gauge("sequencer_credits", total.credit_count);
         self.grant = (context.now >= self.first_grant_at).then(|| self.divider.divide_grant(total));
+        self.log_shortage(context.now, total, load_percent, replica_lag);
+    }
+
+    /// A refusal at a gateway does not show which role has lowered the credits.
+    fn log_shortage(&mut self, now: Instant, total: Grant, load_percent: u8, replica_lag: Duration) {
+        let Estimate { mean_weight_per_s, latency, base_latency, .. } = self.estimate;
+        let waiting_count = self.divider.sum_weights().saturating_sub(total.credit_count);
+        if now >= self.next_log_at && waiting_count as f64 > mean_weight_per_s * MIN_LOGGED_WAIT.as_secs_f64()
+        {
+            self.next_log_at = now + LOG_INTERVAL;
+            tracing::info!(
+                waiting_count,
+                total.credit_count,
+                total.lease_us,
+                writes_per_s = mean_weight_per_s as u64,
+                ?latency,
+                ?base_latency,
+                self.is_congested,
+                load_percent,
+                ?replica_lag,
+                "writes wait for credits"
+            );
+        }
     }
 
     fn inherit_baseline(&mut self, baseline: Baseline) {
@@ -322,8 +358,7 @@ impl CreditController {
         }
         // Stalls and a load that starts make credits scarce too, and a lower rate shortens neither. So a planned load keeps the
         // rate for which the busiest role has capacity.
-        let planned_weight_per_s = (PLANNED_RATE_FACTOR
-            * context.map().get_expected_load().requests_per_s as f64)
+        let planned_weight_per_s = (PLANNED_RATE_FACTOR * compute_planned_weight_per_s(context))
             .min(self.last_congestion.map_or(SPARE_RATE_FACTOR * peak_weight_per_s, |(_, rate)| rate))
             .min(LIMITED_RATE_FACTOR * peak_weight_per_s / load);
         let rate_factor = if limited_duration.is_some() { LIMITED_RATE_FACTOR } else { SPARE_RATE_FACTOR };

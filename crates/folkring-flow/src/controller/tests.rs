@@ -208,3 +208,23 @@ fn leases_exceed_a_planned_burst_while_no_role_is_saturated() {
     let rate = measure_least_rate(1_000, 60, |_| build_demand(20_000, 150, 30));
     assert!(rate >= 180, "the leases guarantee {rate} writes per millisecond");
 }
+
+#[test]
+fn plan_has_room_for_bursts_when_the_gateways_have_no_stale_filter() {
+    for (has_filters, weight_per_s, expected) in
+        [(true, 90_000, true), (false, 90_000, false), (false, 130_000, true)]
+    {
+        let context = &mut build_context(Role::Sequencer, Settings::default());
+        let mut map = folkring_wire::ClusterMap::clone(context.map());
+        (map.version, map.extension.wide.write_gateways_follow_log) = (map.version + 1, has_filters);
+        map.extension.layout.plan.load.requests_per_s = 85_000;
+        context.update_map(&map.into());
+        let mut controller = CreditController::new(context.now);
+        controller.inherit_baseline(Baseline { weight_per_s, ..Baseline::default() });
+        assert_eq!(
+            controller.exceeds_plan(context),
+            expected,
+            "{weight_per_s} writes/s, has_filters {has_filters}"
+        );
+    }
+}
