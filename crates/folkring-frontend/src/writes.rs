@@ -178,7 +178,11 @@ impl Service {
                     yield notice;
                 }
                 while let Some((sender, permit)) = sender.as_ref().zip(intake.take_group()) {
-                    self.submit_group(&caller, permit, sender, &mut writer)?;
+                    if self.must_refuse(&mut intake, &permit.group) {
+                        self.refuse_group(&caller, &permit.group, &mut writer);
+                    } else {
+                        self.submit_group(&caller, permit, sender, &mut writer)?;
+                    }
                 }
                 if input_status.is_some() && intake.is_empty() {
                     sender = None;
@@ -203,9 +207,9 @@ impl Service {
         caller.fleet.check_unread_results()
     }
 
-    fn must_refuse(&self, group: &WriteGroup) -> bool {
+    fn must_refuse(&self, intake: &mut Intake, group: &WriteGroup) -> bool {
         let view = self.core.view.borrow();
-        group.must_refuse(&view.settings, group.message.arrival_time.elapsed(), view.is_ready)
+        intake.must_refuse(&view.settings, group.class, group.message.arrival_time.elapsed(), view.is_ready)
     }
 
     fn refuse_group(&self, caller: &Caller, group: &WriteGroup, writer: &mut RepeatedFieldWriter) {
@@ -228,10 +232,6 @@ impl Service {
         writer: &mut RepeatedFieldWriter,
     ) -> ApiResult<()> {
         let group = &permit.group;
-        if self.must_refuse(group) {
-            self.refuse_group(caller, group, writer);
-            return Ok(());
-        }
         let mut batch = Batch::with_capacity(group.writes.len());
         let (mut buffer, mut spare_legs) = (Vec::with_capacity(256), Vec::with_capacity(MAX_LEG_COUNT));
         for (tag, encoded_write) in list_writes(group) {

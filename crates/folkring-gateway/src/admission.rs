@@ -45,11 +45,14 @@ impl WriteClass {
 
     /// A write that has waited this long for a credit is refused. The front end adds up to half as much, and the sum
     /// must stay below clients' timeouts, or they resend what is still queued.
-    pub fn get_queue_timeout(self, settings: &Settings) -> Duration {
+    ///
+    /// The backlog of a fault drains by itself, and refusing it would only add retries. So proposals wait as long as traders' writes
+    /// until their queue `is_overloaded`: it has refused a write since it was last empty.
+    pub fn get_queue_timeout(self, settings: &Settings, is_overloaded: bool) -> Duration {
         match self {
             Self::Cancel => settings.request_timeout() / 2,
-            Self::TraderWrite => settings.proposal_queue_timeout() * 2,
-            Self::Proposal => settings.proposal_queue_timeout(),
+            Self::Proposal if is_overloaded => settings.proposal_queue_timeout(),
+            Self::TraderWrite | Self::Proposal => settings.proposal_queue_timeout() * 2,
         }
     }
 }
@@ -66,6 +69,8 @@ struct FairQueue {
     queues: FxHashMap<Subject, (usize, VecDeque<QueuedWrite>)>,
     turn_order: VecDeque<Subject>,
     weight: usize,
+    /// A write has timed out since the queue was last empty.
+    is_overloaded: bool,
     /// The refusals of the period that ends at `period_end`, less twice its admissions.
     refusal_balance: i64,
     period_end: Instant,
@@ -83,6 +88,7 @@ impl FairQueue {
             self.refusal_balance += 1;
             return false;
         }
+        self.is_overloaded &= self.weight > 0;
         if subject_weight == 0 {
             self.turn_order.push_back(subject.clone());
         }
@@ -127,6 +133,7 @@ impl FairQueue {
                 *subject_weight -= queued.write.compute_weight();
                 self.weight -= queued.write.compute_weight();
                 self.refusal_balance += 1;
+                self.is_overloaded = true;
                 timed_out.push(queued);
             }
             !writes.is_empty()
@@ -216,16 +223,41 @@ impl Admission {
     pub(crate) fn remove_timed_out(&mut self, context: &Context) -> Vec<QueuedWrite> {
         let mut timed_out = Vec::new();
         for class in [WriteClass::Cancel, WriteClass::TraderWrite, WriteClass::Proposal] {
-            self.queues[class as usize].remove_timed_out(
-                context.now,
-                class.get_queue_timeout(&context.settings),
-                &mut timed_out,
-            );
+            let queue = &mut self.queues[class as usize];
+            let is_overloaded = queue.is_overloaded || context.now < queue.shedding_until;
+            let timeout = class.get_queue_timeout(&context.settings, is_overloaded);
+            queue.remove_timed_out(context.now, timeout, &mut timed_out);
         }
         timed_out
     }
 
     pub(crate) fn record_completion(&mut self, ticket: u64) {
         self.cancel_weight -= self.cancel_tickets.remove(&ticket).unwrap_or(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkring_book::VersionCheck;
+    use folkring_test_support::{build_context, prepare_proposal};
+    use folkring_wire::Role;
+
+    use super::*;
+
+    /// No write gets a credit. A proposal's ticket is its arrival time in milliseconds.
+    #[test]
+    fn proposals_wait_twice_as_long_until_one_of_their_queue_times_out() {
+        let (context, mut admission) =
+            (&mut build_context(Role::Gateway, Settings::default()), Admission::default());
+        let mut refusals = Vec::new();
+        for now_ms in (0..3_000).step_by(50) {
+            context.now = Instant(now_ms * 1_000);
+            if [0, 400, 2_000].contains(&now_ms) {
+                let proposal = prepare_proposal("fleet", "id", 5, VersionCheck::Exact);
+                assert!(admission.try_enqueue(context, now_ms, proposal));
+            }
+            refusals.extend(admission.remove_timed_out(context).iter().map(|queued| (queued.ticket, now_ms)));
+        }
+        assert_eq!(refusals, [(0, 500), (400, 650), (2_000, 2_500)]);
     }
 }

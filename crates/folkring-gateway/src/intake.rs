@@ -36,15 +36,6 @@ pub struct WriteGroup<M, W> {
     weight: usize,
 }
 
-impl<M, W> WriteGroup<M, W> {
-    /// `age` is the time since the message arrived. A gateway that is not current with the log needs its core to catch
-    /// up, and cannot filter proposals, so it keeps almost no backlog of them.
-    pub fn must_refuse(&self, settings: &Settings, age: Duration, is_gateway_current: bool) -> bool {
-        let divisor = if self.class == WriteClass::Proposal && !is_gateway_current { 16 } else { 2 };
-        age > self.class.get_queue_timeout(settings) / divisor
-    }
-}
-
 pub type ClassWeights = [AtomicUsize; WriteClass::COUNT];
 
 struct SubmittedWeights {
@@ -78,6 +69,8 @@ impl<M, W> Drop for SubmissionPermit<M, W> {
 pub struct Intake<M, W> {
     backlogs: [VecDeque<WriteGroup<M, W>>; WriteClass::COUNT],
     backlog_weight: usize,
+    /// For each class, whether a group has timed out since its backlog was last empty.
+    overload_flags: [bool; WriteClass::COUNT],
     submitted: Arc<SubmittedWeights>,
 }
 
@@ -90,7 +83,12 @@ impl<M: Clone, W> Intake<M, W> {
             of_gateway: gateway_weights,
             notify_stream: Box::new(notify_stream),
         });
-        Self { backlogs: Default::default(), backlog_weight: 0, submitted }
+        Self {
+            backlogs: Default::default(),
+            backlog_weight: 0,
+            overload_flags: Default::default(),
+            submitted,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -133,6 +131,23 @@ impl<M: Clone, W> Intake<M, W> {
         }
         Some(SubmissionPermit { group, submitted: self.submitted.clone() })
     }
+
+    /// Call it for each group that [`Self::take_group`] returns, with the time since its message arrived as `age`. A gateway that is
+    /// not current with the log needs its core to catch up, and cannot filter proposals, so it keeps almost no backlog of them.
+    pub fn must_refuse(
+        &mut self,
+        settings: &Settings,
+        class: WriteClass,
+        age: Duration,
+        is_gateway_current: bool,
+    ) -> bool {
+        let is_overloaded = &mut self.overload_flags[class as usize];
+        let divisor = if class == WriteClass::Proposal && !is_gateway_current { 16 } else { 2 };
+        let is_late =
+            age > class.get_queue_timeout(settings, *is_overloaded || !is_gateway_current) / divisor;
+        *is_overloaded = (*is_overloaded || is_late) && !self.backlogs[class as usize].is_empty();
+        is_late
+    }
 }
 
 #[cfg(test)]
@@ -168,12 +183,26 @@ mod tests {
     }
 
     #[test]
+    fn proposals_wait_twice_as_long_until_one_of_their_backlog_times_out() {
+        let mut intake = Intake::new(Arc::default(), || {});
+        let mut list_refusals = |ages_ms: &[u64]| {
+            ages_ms.iter().for_each(|_| add_writes(&mut intake, WriteClass::Proposal, 1));
+            Vec::from_iter(ages_ms.iter().map(|&age_ms| {
+                let class = intake.take_group().unwrap().group.class;
+                intake.must_refuse(&Settings::default(), class, Duration::from_millis(age_ms), true)
+            }))
+        };
+        assert_eq!(list_refusals(&[200, 260, 200, 100, 200]), [false, true, true, false, true]);
+        assert_eq!(list_refusals(&[200]), [false]);
+    }
+
+    #[test]
     fn gateway_behind_the_log_refuses_only_waiting_proposals_early() {
         let must_refuse = |class, age_ms, is_current| {
-            let group = WriteGroup::<(), ()> { class, message: (), writes: Vec::new(), weight: 0 };
-            group.must_refuse(&Settings::default(), Duration::from_millis(age_ms), is_current)
+            let mut intake = Intake::<(), ()>::new(Arc::default(), || {});
+            intake.must_refuse(&Settings::default(), class, Duration::from_millis(age_ms), is_current)
         };
-        assert!(must_refuse(WriteClass::Proposal, 50, false) && must_refuse(WriteClass::Proposal, 200, true));
+        assert!(must_refuse(WriteClass::Proposal, 20, false) && must_refuse(WriteClass::Proposal, 300, true));
         assert!(!must_refuse(WriteClass::Proposal, 1, false) && !must_refuse(WriteClass::Proposal, 50, true));
         assert!(!must_refuse(WriteClass::TraderWrite, 50, false));
     }

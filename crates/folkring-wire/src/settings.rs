@@ -64,7 +64,7 @@ define_settings! {
     max_in_flight_requests: usize = 32_768;
     /// Per priority class.
     max_queued_requests: usize = 65_536;
-    /// A proposal that waited this long for admission is refused.
+    /// In an overload, a proposal that waited this long for admission is refused. Until the first refusal it may wait twice as long.
     proposal_queue_timeout_ms: u64 = 250 => proposal_queue_timeout(from_millis);
     /// Offers whose last change the stale filter remembers.
     stale_filter_entries: usize = 1 << 20;

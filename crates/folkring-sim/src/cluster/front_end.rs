@@ -63,8 +63,9 @@ impl Cluster {
         let FrontEnd { intake, channels, next_turn_time } = &mut process.front_end;
         while let Some(mut permit) = intake.take_group() {
             let group = &mut permit.group;
-            if group.must_refuse(
+            if intake.must_refuse(
                 &context.settings,
+                group.class,
                 context.now.duration_since(group.message),
                 gateway.is_ready(context),
             ) {
