@@ -28,10 +28,8 @@ const MAX_REQUESTED_BYTES: u64 = 4 << 20;
 enum EarlierBodies {
     #[default]
     Unknown,
-    /// Their `base_index` is below this one.
-    Before { horizon: u64 },
-    /// No entry after this one names any.
-    OrderedUpTo { index: u64 },
+    /// Their `base_index` is below `horizon`, and no entry after `last_index` names any.
+    Bounded(Bounds),
 }
 
 #[derive(Default)]
@@ -54,13 +52,13 @@ pub(crate) struct Refill {
 impl Refill {
     pub fn new(is_first_start: bool) -> Self {
         let earlier_bodies =
-            if is_first_start { EarlierBodies::OrderedUpTo { index: 0 } } else { EarlierBodies::Unknown };
+            if is_first_start { EarlierBodies::Bounded(Bounds::default()) } else { EarlierBodies::Unknown };
         Self { earlier_bodies, ..Self::default() }
     }
 
     /// `stream_index` is the last entry of the stream that was compared.
     pub fn is_complete(&self, stream_index: u64) -> bool {
-        matches!(self.earlier_bodies, EarlierBodies::OrderedUpTo { index } if index <= stream_index)
+        matches!(self.earlier_bodies, EarlierBodies::Bounded(earlier) if earlier.last_index <= stream_index)
             && self.index >= self.end_index
             && self.missing_bodies.is_empty()
     }
@@ -68,13 +66,17 @@ impl Refill {
     pub fn handle_commit_index(&mut self, context: &Context, reply: &VerdictBatch) {
         if self.earlier_bodies == EarlierBodies::Unknown && reply.name.incarnation == context.incarnation {
             // The read has committed an entry of its own, so `commit_index` exceeds every earlier `base_index`.
-            self.earlier_bodies = EarlierBodies::Before { horizon: reply.commit_index };
+            self.earlier_bodies =
+                EarlierBodies::Bounded(Bounds { horizon: reply.commit_index, last_index: u64::MAX });
         }
     }
 
+    /// The lowest `last_index` counts, because that of a deposed leader can be far beyond the end of its successor's log.
     pub fn record_bounds(&mut self, bounds: Bounds) {
-        if matches!(self.earlier_bodies, EarlierBodies::Before { horizon } if horizon <= bounds.horizon) {
-            self.earlier_bodies = EarlierBodies::OrderedUpTo { index: bounds.last_index };
+        if let EarlierBodies::Bounded(earlier) = &mut self.earlier_bodies
+            && earlier.horizon <= bounds.horizon
+        {
+            earlier.last_index = earlier.last_index.min(bounds.last_index);
         }
     }
 

@@ -301,6 +301,32 @@ fn log_server_with_an_old_disk_is_healthy_only_after_its_refill() {
 }
 
 #[test]
+fn refill_does_not_wait_for_the_uncommitted_entries_of_a_deposed_leader() {
+    run_configured_scenario(use_one_stripe, |fixture| {
+        let (server, leader) = (find_route(fixture).servers[0], fixture.list_sequencers()[0]);
+        let deposed_bounds = Rc::new(RefCell::new(None));
+        let recorded_bounds = deposed_bounds.clone();
+        fixture.cluster.network.set_filter(move |envelope| match envelope.message {
+            Message::LogBounds { first_index, horizon, last_index } if envelope.to == server => {
+                // What the leader would state with a long suffix that its successor then replaces.
+                *recorded_bounds.borrow_mut() =
+                    Some(Message::LogBounds { first_index, horizon, last_index: last_index + 10_000 });
+                MessageFate::Drop
+            }
+            _ => MessageFate::Deliver,
+        });
+        fixture.cycle_power([server]);
+        fixture.run_for(10 * SECOND);
+        let message = deposed_bounds.take().expect("the server requests the bounds");
+        fixture.cluster.deliver_message(Envelope { from: leader, to: server, message });
+        fixture.run_for(SECOND);
+        assert!(!fixture.cluster.get_status(server).unwrap().is_healthy);
+        fixture.cluster.clear_faults();
+        assert!(fixture.wait_until_healthy() < 2 * SECOND);
+    });
+}
+
+#[test]
 fn body_is_not_ordered_after_its_servers_have_lost_their_disks_in_turn() {
     run_configured_scenario(use_one_stripe, |fixture| {
         let body = hold_keys_of_proposal(fixture);
