@@ -9,7 +9,7 @@ use folkring_client::{Client, ClientOptions, v1};
 use folkring_deployment::directory::ClusterDirectory;
 use folkring_deployment::local::LocalCluster;
 use folkring_wire::backup::BackupRequest;
-use folkring_wire::batch::CommittedBatch;
+use folkring_wire::batch::{CommittedBatch, Control};
 use folkring_wire::codec::{decode_value, encode_value};
 use serde_json::{Value, json};
 
@@ -38,7 +38,7 @@ fn encode_log_request(format_version: u8) -> Vec<u8> {
 }
 
 #[test]
-fn log_for_a_backup_has_no_map_and_needs_the_current_format() {
+fn log_for_a_backup_has_only_the_controls_of_a_map_and_needs_the_current_format() {
     let cluster = start_cluster();
     let api = Api::for_gateway(&cluster, 0);
     api.post_offer(json!({}));
@@ -57,7 +57,11 @@ fn log_for_a_backup_has_no_map_and_needs_the_current_format() {
         let call = client
             .call_with_retry(request, |mut stub, request| async move { stub.read_backup(request).await });
         let batches: Vec<CommittedBatch> = decode_value(&runtime.block_on(call).unwrap().data);
-        assert!(batches.iter().all(|batch| batch.control.is_none()), "a batch has a control");
+        for batch in batches.iter().filter(|batch| batch.control.is_some()) {
+            let has_only_controls =
+                matches!(&batch.control, Some(Control::Map(map)) if **map == map.extract_controls());
+            assert!(has_only_controls && batch.transactions.is_empty(), "{batch:?} has another control");
+        }
         batches.last().is_some_and(|batch| batch.position.revision == Revision(2))
     });
 }
