@@ -31,6 +31,13 @@ specification, so only its introduction changed. A language model wrote the page
   rejection for one tick. An idle feed first repeats its revision after 100 ms. Event streams have `X-Accel-Buffering: no` for nginx.
 - At the gateway's limit of 512 MiB of unread responses, each subject may still hold 128 KiB.
 
+### Controls
+
+- The map keeps the ids of the last 1,024 commands, so a delayed attempt cannot undo a later command unless that many lie between them. A late copy of a
+  suspension fails with 400 if the member was resumed and has offers again ([suspension-cancel.md](suspension-cancel.md)).
+- A rate holds on average, and a subject pays a short excess back. A paused subject can repeat about 100 committed writes per second. Concurrent posts of one
+  member through different gateways can take further rounds to the leader ([quotas.md](quotas.md)).
+
 ### Import
 
 - A row with the former reference of an offer that was adopted under another key changes nothing, and is an error if its terms differ. Once that
