@@ -42,7 +42,7 @@ Seed 910117 of an earlier build ended with `EXPIRY_UNCONFIRMED`, although only o
 4. It recorded the other 12 s as a jump. Writes to offers that expired inside it were refused, which lasts ten times as long as the jump.
 
 That is safe, and `cluster confirm-time` ends it. The leader could trust the wall clocks whenever it has not seen a current log, but a common forward step just after a start would then expire offers for good. So it stays open, as
-`known_issue_briefly_slow_clock_turns_downtime_into_a_jump_while_a_sequencer_is_down`. That scenario has no jump without the clock's step.
+`known_issue_briefly_slow_clock_turns_downtime_into_a_jump_while_a_sequencer_is_down`. That scenario has no jump without the clock's step. It was [fixed later](bugs/needless-time-jumps.md).
 
 ## Attempts that failed during a rolling restart
 
