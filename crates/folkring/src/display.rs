@@ -107,13 +107,14 @@ pub fn format_fills(fills: &[v1::FillRecord]) -> String {
         let [recipient, sender] = [(" to", fill.give_to_member_id), (" from", fill.receive_from_member_id)]
             .map(|(word, member_id)| member_id.map(|member_id| format!("{word} {member_id}")).unwrap_or_default());
         format!(
-            "{revision}\t{}\t{member_id}\t{offer_id}\t{give_quantity} of good {give_good}{recipient}\t{received}{sender}\t{}\t{}",
+            "{revision}\t{}\t{member_id}\t{offer_id}\t{give_quantity} of good {give_good}{recipient}\t{received}{sender}\t{}\t{}\t{}",
             format_timestamp(fill.committed_at),
             fill.proposal_id.escape_debug(),
-            fill.client_reference.escape_debug()
+            fill.client_reference.escape_debug(),
+            fill.offer_key().escape_debug()
         )
     });
-    format_table("REVISION\tTIME\tMEMBER\tOFFER\tGAVE\tRECEIVED\tPROPOSAL\tREFERENCE", rows)
+    format_table("REVISION\tTIME\tMEMBER\tOFFER\tGAVE\tRECEIVED\tPROPOSAL\tREFERENCE\tKEY", rows)
 }
 
 pub fn format_receipt(receipt: &v1::Receipt) -> String {
