@@ -33,7 +33,7 @@ fn decode_json<T: serde::de::DeserializeOwned>(json: &[u8]) -> PyResult<T> {
         PyValueError::new_err(format!(
             "{} has the wrong type or is out of range: {}",
             error.path(),
-            error.inner()
+            folkring_api::describe_json_error(error.inner())
         ))
     })
 }

@@ -68,8 +68,9 @@ def test_extreme_values_round_trip(client: Client) -> None:
 
 def test_invalid_value_names_its_field_and_sends_nothing(client: Client) -> None:
     post = build_ring(1)[0]
-    with pytest.raises(ValueError, match=r"writes\[1\].post.quantity"):
-        client.write_batch([post, replace(post, quantity=-1)])
+    for quantity in (-1, 4.0):
+        with pytest.raises(ValueError, match=r"writes\[1\].post.quantity .*expected an unsigned integer"):
+            client.write_batch([post, replace(post, quantity=quantity)])
     with pytest.raises(ValueError, match="expires_at"):
         client.write(replace(post, expires_at=datetime(2099, 1, 31)))
     with pytest.raises(ValueError, match="wants"):

@@ -43,6 +43,16 @@ pub fn get_status_reason(status: &tonic::Status) -> Option<v1::Reason> {
     v1::Reason::from_str_name(status.metadata().get(REASON_METADATA_KEY)?.to_str().ok()?)
 }
 
+/// Returns why a message's JSON did not decode. The generated code's text for a bad integer names only its own types.
+pub fn describe_json_error(error: &serde_json::Error) -> String {
+    let cause = error.to_string();
+    let is_integer_error =
+        ["data did not match", "invalid digit", "number too large", "cannot parse integer"]
+            .iter()
+            .any(|prefix| cause.starts_with(prefix));
+    if is_integer_error { "expected an unsigned integer within the field's range".to_owned() } else { cause }
+}
+
 /// A message that is valid protobuf but has no meaning in the book's types. The text names the field and value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]

@@ -205,13 +205,7 @@ fn describe_error(document: &Value, error: &serde_path_to_error::Error<serde_jso
     let field = truncate_text(field, MAX_QUOTED_VALUE_BYTES);
     let value =
         truncate_text(find_value(document, path).unwrap_or(document).to_string(), MAX_QUOTED_VALUE_BYTES);
-    let cause = error.inner().to_string();
-    let is_integer_error =
-        ["data did not match", "invalid digit", "number too large", "cannot parse integer"]
-            .iter()
-            .any(|prefix| cause.starts_with(prefix));
-    let cause =
-        if is_integer_error { "expected an unsigned integer within the field's range" } else { &cause };
+    let cause = folkring_api::describe_json_error(error.inner());
     ApiError::invalid_argument(format!("{field} with value {value} is invalid: {cause}"))
 }
 
