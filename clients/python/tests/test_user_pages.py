@@ -26,9 +26,12 @@ def run_page(page: str) -> str:
 
 @pytest.mark.usefixtures("new_cluster")
 def test_examples_of_members_concepts_and_solver() -> None:
-    assert "OPEN" in run_page("members.md")
+    output = run_page("members.md")
+    assert '"put_result":"CREATED"' in output and '"status":"CANCELLED"' in output
     run_command("offer", "cancel-all", "--member-id", 1)
-    assert "Cleared 1 of 1" in run_page("concepts.md")
+    output = run_page("concepts.md")
+    assert "Cleared 1 of 1" in output
+    assert output.split()[-1] == "lessons", "the table of fills ends with the offer's key"
     assert len(run_command("receipts")["receipts"]) == 1
     for member_id in range(3):
         terms = "--give-good", member_id, "--quantity", 1, "--want", f"{(member_id + 1) % 3}:1:1"
