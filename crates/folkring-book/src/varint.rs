@@ -89,33 +89,55 @@ pub fn take_varint(bytes: &mut &[u8]) -> u64 {
 /// Decodes one value if `is_present` and otherwise returns 0, without a branch on that condition or on the length.
 #[inline(always)]
 pub fn take_varint_if(bytes: &mut &[u8], is_present: bool) -> u64 {
+    take_varint_from_word(bytes, is_present).unwrap_or_else(|| {
+        let value;
+        (value, *bytes) = split_varint(bytes);
+        value
+    })
+}
+
+/// Like [`take_varint_if`] for a value that is present, but returns `None` if `bytes` do not start with a varint.
+#[inline(always)]
+pub fn try_take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    take_varint_from_word(bytes, true).or_else(|| {
+        let value;
+        (value, *bytes) = try_split_varint(bytes)?;
+        Some(value)
+    })
+}
+
+/// Returns `None` for a value of more than eight bytes, or within the last eight bytes.
+#[inline(always)]
+fn take_varint_from_word(bytes: &mut &[u8], is_present: bool) -> Option<u64> {
     let word = bytes.first_chunk().map_or(u64::MAX, |chunk| u64::from_le_bytes(*chunk));
     let word = select_unpredictable(is_present, word, 0);
     let end_bits = !word & CONTINUATION_BITS;
     if end_bits == 0 {
-        let value;
-        (value, *bytes) = split_varint(bytes);
-        return value;
+        return None;
     }
     *bytes = &bytes[end_bits.trailing_zeros() as usize / 8 + usize::from(is_present)..];
     // Joins groups of 7 bits into groups of 14, 28 and then 56.
     let mut word = word & (end_bits ^ (end_bits - 1));
     word = (word & 0x7f00_7f00_7f00_7f00) >> 1 | word & 0x007f_007f_007f_007f;
     word = (word & 0x3fff_0000_3fff_0000) >> 2 | word & 0x0000_3fff_0000_3fff;
-    (word & 0x0fff_ffff_0000_0000) >> 4 | word & 0x0fff_ffff
+    Some((word & 0x0fff_ffff_0000_0000) >> 4 | word & 0x0fff_ffff)
 }
 
-/// For a value of more than eight bytes, or within the last eight bytes.
 #[inline(never)]
 fn split_varint(bytes: &[u8]) -> (u64, &[u8]) {
+    try_split_varint(bytes).expect("the input starts with a varint")
+}
+
+#[inline]
+fn try_split_varint(bytes: &[u8]) -> Option<(u64, &[u8])> {
     let mut value = 0;
     for (index, &byte) in bytes.iter().enumerate().take(10) {
         value |= u64::from(byte & 0x7f) << (7 * index);
         if byte < 0x80 {
-            return (value, &bytes[index + 1..]);
+            return Some((value, &bytes[index + 1..]));
         }
     }
-    panic!("the input does not start with a varint")
+    None
 }
 
 #[cfg(test)]

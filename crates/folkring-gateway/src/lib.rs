@@ -32,7 +32,7 @@ use folkring_book::{Refusal, RejectionReason, Revision, UnknownCause, WriteResul
 use folkring_role::delay::estimate_own_delay;
 use folkring_role::{Context, Pacer, RoleMachine};
 use folkring_stream::{GapPolicy, Subscriber};
-use folkring_wire::codec::{decode_value, take_value};
+use folkring_wire::codec::decode_value;
 use folkring_wire::query::{ShardQuery, ShardReply};
 use folkring_wire::status::{FEEDS_GAUGE, REQUESTS_GAUGE, RoleStatus};
 use folkring_wire::task::{PreparedWrite, Response, Submission, Task, take_response};
@@ -303,9 +303,11 @@ impl Gateway {
         // An empty message says that committed results wait for the shards. A resend would only load those further.
         let (mut has_reached_leader, mut stage_times) = (responses.is_empty(), StageTimes::default());
         while !responses.is_empty() {
-            // The parts of a `TimedResponse`.
-            let (task_id, new_times): (u64, Option<StageTimes>) = take_value(&mut responses);
-            let response = take_response(&mut responses);
+            let Some((task_id, new_times, response)) = take_response(&mut responses) else {
+                // The remaining tasks are resent after their timeout.
+                context.count_event("undecodable_messages");
+                break;
+            };
             stage_times = new_times.unwrap_or(stage_times);
             has_reached_leader |=
                 matches!(response, Response::Revision { .. } | Response::Write(WriteResult::Committed(_)));

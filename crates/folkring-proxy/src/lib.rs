@@ -186,7 +186,11 @@ impl Proxy {
         let mut rest = &submissions[..];
         while !rest.is_empty() {
             let submission = submissions.slice_ref(rest);
-            let (mut request, ticket) = self.responder.pool.decode_request(&mut rest);
+            let Some((mut request, ticket)) = self.responder.pool.decode_request(&mut rest) else {
+                // The gateway resends the remaining submissions after its timeout.
+                context.count_event("undecodable_messages");
+                break;
+            };
             (request.submission, request.reply_to) = (submission, Some((origin, ticket)));
             self.admit_request(context, request);
             if self.unvalidated.len() == lookup::PREFETCH_GROUP_SIZE {

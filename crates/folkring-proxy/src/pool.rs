@@ -25,13 +25,13 @@ impl RequestPool {
             .unwrap_or_else(|| Box::new(RequestState::new(Task::ReadRevision, None, Instant::NEVER)))
     }
 
-    /// Returns a request with the task of the first submission in `bytes`, and its ticket.
+    /// Returns a request with the task of the first submission in `bytes`, and its ticket. Returns `None` for invalid bytes.
     #[inline]
-    pub(crate) fn decode_request(&mut self, bytes: &mut &[u8]) -> (Request, u64) {
+    pub(crate) fn decode_request(&mut self, bytes: &mut &[u8]) -> Option<(Request, u64)> {
         let mut request = self.take_request();
         let ticket =
-            take_submission(bytes, &mut request.task, &mut request.spare_legs, &mut self.last_subject);
-        (request, ticket)
+            take_submission(bytes, &mut request.task, &mut request.spare_legs, &mut self.last_subject)?;
+        Some((request, ticket))
     }
 
     #[inline]

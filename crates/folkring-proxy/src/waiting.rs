@@ -151,7 +151,8 @@ impl WaitingRequests {
                 (submission, origin, arrived_at, deadline, min_revision)
             }
         };
-        let (mut request, ticket) = pool.decode_request(&mut &submission[..]);
+        let (mut request, ticket) =
+            pool.decode_request(&mut &submission[..]).expect("the submission was decoded on arrival");
         (request.submission, request.reply_to) = (submission, Some((origin, ticket)));
         (request.arrived_at, request.deadline, request.min_revision) = (arrived_at, deadline, min_revision);
         if self.keeps_observations {

@@ -1,7 +1,8 @@
 //! Postcard helpers for payloads that travel inside messages as opaque bytes.
 //!
 //! Frames and files are checksummed, and come from authenticated nodes whose cluster version this build supports. So a payload that
-//! does not decode is a broken invariant rather than bad input. Only those of [`try_decode_value`] are dropped instead.
+//! does not decode is a broken invariant rather than bad input. Only those of [`try_decode_value`] and of [`crate::task`]
+//! are dropped instead; see `journal/bugs/undecodable-batches.md`.
 
 pub use folkring_book::varint::{append_varints, take_varint};
 use serde::{Deserialize, Serialize};

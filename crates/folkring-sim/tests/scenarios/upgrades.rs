@@ -1,5 +1,7 @@
 //! Clusters whose machines run two builds: rolling forward and back, and `finalize-upgrade` with its races.
 
+mod invalid_batches;
+
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;

@@ -1,23 +1,24 @@
 //! The usual submissions and responses, with the bytes of their derived encodings in fewer instructions and branches.
 //!
-//! Any other value takes the derived code. See `journal/proxy-cpu.md`.
+//! Any other value takes the derived code. See `journal/proxy-cpu.md`. The decoders reject invalid bytes, so that a faulty gateway
+//! cannot stop each proxy in turn, or a faulty proxy its gateways.
 
+mod fields;
 pub mod gateway;
 #[cfg(test)]
 mod tests;
 
-use folkring_book::varint::{append_varint_if, take_varint_if};
+use folkring_book::varint::append_varint_if;
 use folkring_book::{
-    Commit, CompactString, Edit, Effect, Good, Leg, MemberId, Offer, OfferId, OfferTerms, Operation,
-    Proposal, Receipt, Rejection, RejectionCause, RequestId, RequestKey, Revision, Slot, StateEdit, Subject,
-    VersionCheck, Want, Wants, WriteRequest, WriteResult, append_constraints,
+    Commit, Edit, Effect, Good, Leg, MemberId, Offer, OfferId, OfferTerms, Operation, Proposal, Receipt,
+    Rejection, RejectionCause, RequestId, RequestKey, Revision, Slot, StateEdit, Subject, VersionCheck,
+    Wants, WriteRequest, WriteResult, append_constraints,
 };
 
+use self::fields::*;
 use super::{PreparedWrite, Response, Task};
 use crate::batch::RequestDigest;
-use crate::codec::{
-    append_value, append_varints, take_array, take_constraints, take_slice, take_value, take_varint,
-};
+use crate::codec::{append_value, append_varints};
 use crate::map::Authorization;
 
 // The indexes of variants.
@@ -36,85 +37,34 @@ const EFFECT_RECEIPT: u8 = 1;
 const CAUSE_STALE_VERSION: u8 = 0;
 const CAUSE_OFFER_CLOSED: u8 = 1;
 
-/// For a value that usually has several bytes.
 #[inline(always)]
-fn take_long_varint(bytes: &mut &[u8]) -> u64 {
-    take_varint_if(bytes, true)
-}
-
-#[inline(always)]
-fn take_flag(bytes: &mut &[u8]) -> bool {
-    take_array(bytes) != [0]
-}
-
-#[inline(always)]
-fn take_option<T>(bytes: &mut &[u8], take: impl FnOnce(&mut &[u8]) -> T) -> Option<T> {
-    take_flag(bytes).then(|| take(bytes))
-}
-
-fn decode_text(bytes: &[u8]) -> CompactString {
-    CompactString::from_utf8(bytes).expect("a text is UTF-8")
-}
-
-#[inline(always)]
-fn take_text(bytes: &mut &[u8]) -> CompactString {
-    match take_varint(bytes) {
-        0 => CompactString::default(),
-        length => decode_text(take_slice(bytes, length)),
-    }
-}
-
-#[inline(always)]
-fn take_request_id(bytes: &mut &[u8]) -> RequestId {
-    match *bytes {
-        [ID_UUID, ..] => {
-            let [_, uuid @ ..] = take_array::<17>(bytes);
-            RequestId::from_uuid_bytes(uuid)
-        }
-        _ => take_value(bytes),
-    }
-}
-
-#[inline(always)]
-fn take_wants(bytes: &mut &[u8]) -> Wants {
-    let take_want = |bytes: &mut &[u8]| Want {
-        good: Good(take_long_varint(bytes) as u32),
-        limit_give: take_long_varint(bytes),
-        limit_receive: take_long_varint(bytes),
-    };
-    match take_varint(bytes) {
-        1 => Wants::from_buf([take_want(bytes)]),
-        want_count => Wants::from_vec((0..want_count).map(|_| take_want(bytes)).collect()),
-    }
-}
-
-#[inline(always)]
-fn take_operation(bytes: &mut &[u8], spare_legs: &mut Vec<Leg>) -> Operation {
+fn take_operation(bytes: &mut &[u8], spare_legs: &mut Vec<Leg>) -> Option<Operation> {
     let start = *bytes;
-    let take_ids = |bytes: &mut &[u8]| (MemberId(take_long_varint(bytes)), OfferId(take_long_varint(bytes)));
-    match take_array(bytes) {
+    let take_ids =
+        |bytes: &mut &[u8]| Some((MemberId(take_long_varint(bytes)?), OfferId(take_long_varint(bytes)?)));
+    Some(match take_array(bytes)? {
         [OPERATION_PROPOSE] => {
             let mut legs = std::mem::take(spare_legs);
             legs.clear();
-            let leg_count = take_varint(bytes) as usize;
+            let leg_count = take_length(bytes)?;
             legs.reserve_exact(leg_count);
             for _ in 0..leg_count {
                 legs.push(Leg {
-                    offer_id: OfferId(take_long_varint(bytes)),
-                    version: Revision(take_long_varint(bytes)),
-                    quantity: take_long_varint(bytes),
-                    want_index: take_varint(bytes) as u32,
+                    offer_id: OfferId(take_long_varint(bytes)?),
+                    version: Revision(take_long_varint(bytes)?),
+                    quantity: take_long_varint(bytes)?,
+                    want_index: take_varint(bytes)? as u32,
                 });
             }
-            let version_check = if take_flag(bytes) { VersionCheck::SameTerms } else { VersionCheck::Exact };
-            Operation::Propose(Proposal { legs, version_check, dry_run: take_flag(bytes) })
+            let version_check = if take_flag(bytes)? { VersionCheck::SameTerms } else { VersionCheck::Exact };
+            Operation::Propose(Proposal { legs, version_check, dry_run: take_flag(bytes)? })
         }
         [OPERATION_POST] => {
             let (member_id, give_good) =
-                (MemberId(take_long_varint(bytes)), Good(take_long_varint(bytes) as u32));
-            let (quantity, wants) = (take_long_varint(bytes), take_wants(bytes));
-            let (lot_size, minimum_fill, expires_at) = take_constraints(bytes);
-            let client_reference = take_text(bytes);
+                (MemberId(take_long_varint(bytes)?), Good(take_long_varint(bytes)? as u32));
+            let (quantity, wants) = (take_long_varint(bytes)?, take_wants(bytes)?);
+            let (lot_size, minimum_fill, expires_at) = take_constraints(bytes)?;
+            let client_reference = take_text(bytes)?;
             Operation::Post(OfferTerms {
                 member_id,
                 give_good,
@@ -127,35 +77,36 @@ fn take_operation(bytes: &mut &[u8], spare_legs: &mut Vec<Leg>) -> Operation {
             })
         }
         [OPERATION_EDIT] => {
-            let (member_id, offer_id) = take_ids(bytes);
+            let (member_id, offer_id) = take_ids(bytes)?;
             let state = StateEdit {
-                expected_version: take_option(bytes, take_varint).map(Revision),
-                quantity: take_option(bytes, take_varint),
-                lot_size: take_option(bytes, take_varint),
-                minimum_fill: take_option(bytes, take_varint),
-                expires_at: take_option(bytes, |bytes| take_option(bytes, take_varint)),
+                expected_version: take_option(bytes, take_varint)?.map(Revision),
+                quantity: take_option(bytes, take_varint)?,
+                lot_size: take_option(bytes, take_varint)?,
+                minimum_fill: take_option(bytes, take_varint)?,
+                expires_at: take_option(bytes, |bytes| take_option(bytes, take_varint))?,
             };
-            let (wants, client_reference) = (take_option(bytes, take_wants), take_option(bytes, take_text));
+            let (wants, client_reference) = (take_option(bytes, take_wants)?, take_option(bytes, take_text)?);
             Operation::Edit { member_id, offer_id, edit: Edit { state, wants, client_reference } }
         }
         [OPERATION_FILL] => {
-            let (member_id, offer_id) = take_ids(bytes);
-            Operation::Fill { member_id, offer_id, quantity: take_long_varint(bytes) }
+            let (member_id, offer_id) = take_ids(bytes)?;
+            Operation::Fill { member_id, offer_id, quantity: take_long_varint(bytes)? }
         }
         [OPERATION_CANCEL] => {
-            let (member_id, offer_id) = take_ids(bytes);
+            let (member_id, offer_id) = take_ids(bytes)?;
             Operation::Cancel { member_id, offer_id }
         }
         _ => {
             let mut rest = start;
-            let operation = take_value(&mut rest);
+            let operation = take_value(&mut rest)?;
             *bytes = rest;
             operation
         }
-    }
+    })
 }
 
-/// Decodes a [`super::Submission`] into `task`, and returns its ticket. A proposal takes the allocation of `spare_legs`.
+/// Decodes a [`super::Submission`] into `task`, and returns its ticket, or `None` for invalid bytes.
+/// A proposal takes the allocation of `spare_legs`.
 /// `last_subject` saves validating a subject again.
 #[inline]
 pub fn take_submission(
@@ -163,33 +114,32 @@ pub fn take_submission(
     task: &mut Task,
     spare_legs: &mut Vec<Leg>,
     last_subject: &mut Subject,
-) -> u64 {
-    let ticket = take_long_varint(input);
+) -> Option<u64> {
+    let ticket = take_long_varint(input)?;
     let [TASK_WRITE, rest @ ..] = *input else {
-        *task = take_value(input);
-        return ticket;
+        *task = take_value(input)?;
+        return Some(ticket);
     };
     let bytes = &mut { rest };
     let key = RequestKey {
-        high: u64::from_le_bytes(take_array(bytes)),
-        low: u64::from_le_bytes(take_array(bytes)),
-        slot: Slot(take_long_varint(bytes) as u16),
-        time_s: take_option(bytes, take_long_varint),
+        high: u64::from_le_bytes(take_array(bytes)?),
+        low: u64::from_le_bytes(take_array(bytes)?),
+        slot: Slot(take_long_varint(bytes)? as u16),
+        time_s: take_option(bytes, take_long_varint)?,
     };
-    let digest = RequestDigest { key, body_hash: u64::from_le_bytes(take_array(bytes)) };
-    let length = take_varint(bytes);
-    let subject = take_slice(bytes, length);
+    let digest = RequestDigest { key, body_hash: u64::from_le_bytes(take_array(bytes)?) };
+    let subject = take_bytes(bytes)?;
     if subject != last_subject.as_bytes() {
-        *last_subject = decode_text(subject);
+        *last_subject = decode_text(subject)?;
     }
     let subject = last_subject.clone();
-    let request_id = take_request_id(bytes);
-    let request = WriteRequest { subject, request_id, operation: take_operation(bytes, spare_legs) };
+    let request_id = take_request_id(bytes)?;
+    let request = WriteRequest { subject, request_id, operation: take_operation(bytes, spare_legs)? };
     let authorization = Authorization {
-        revocation_version: take_varint(bytes),
-        token_fingerprint: take_long_varint(bytes) as u32,
+        revocation_version: take_varint(bytes)?,
+        token_fingerprint: take_long_varint(bytes)? as u32,
     };
-    let reply_want_count = take_varint(bytes) as u16;
+    let reply_want_count = take_varint(bytes)? as u16;
     *task = Task::Write(PreparedWrite {
         digest,
         request,
@@ -198,7 +148,7 @@ pub fn take_submission(
         counts_open_offers: false,
     });
     *input = bytes;
-    ticket
+    Some(ticket)
 }
 
 #[inline(always)]

@@ -3,6 +3,7 @@
 use folkring_book::{Fill, OfferStatus};
 
 use super::*;
+use crate::task::TimedResponse;
 
 #[inline(always)]
 fn append_operation(buffer: &mut Vec<u8>, operation: &Operation) {
@@ -33,59 +34,69 @@ pub fn append_submission(buffer: &mut Vec<u8>, ticket: u64, write: &PreparedWrit
 }
 
 #[inline(always)]
-fn take_offer(bytes: &mut &[u8]) -> Offer {
-    let [offer_id, version, member_id, give_good, quantity, filled_quantity] =
-        std::array::from_fn(|_| take_long_varint(bytes));
+fn take_offer(bytes: &mut &[u8]) -> Option<Offer> {
+    let (offer_id, version) = (OfferId(take_long_varint(bytes)?), Revision(take_long_varint(bytes)?));
+    let (member_id, give_good) = (MemberId(take_long_varint(bytes)?), Good(take_long_varint(bytes)? as u32));
+    let (quantity, filled_quantity) = (take_long_varint(bytes)?, take_long_varint(bytes)?);
     // Only a list of one want has the same form in an offer as in an operation.
-    let wants = if bytes[0] == 1 { take_wants(bytes) } else { take_value(bytes) };
-    let (lot_size, minimum_fill, expires_at) = take_constraints(bytes);
-    Offer {
-        offer_id: OfferId(offer_id),
-        version: Revision(version),
-        member_id: MemberId(member_id),
-        give_good: Good(give_good as u32),
+    let wants = if *bytes.first()? == 1 { take_wants(bytes)? } else { take_value(bytes)? };
+    let (lot_size, minimum_fill, expires_at) = take_constraints(bytes)?;
+    Some(Offer {
+        offer_id,
+        version,
+        member_id,
+        give_good,
         quantity,
         filled_quantity,
         wants,
         lot_size,
         minimum_fill,
         expires_at,
-        client_reference: take_text(bytes),
-        status: OfferStatus::ALL[take_varint(bytes) as usize],
-        offer_key: take_text(bytes),
-    }
+        client_reference: take_text(bytes)?,
+        status: *OfferStatus::ALL.get(take_varint(bytes)? as usize)?,
+        offer_key: take_text(bytes)?,
+    })
 }
 
 #[inline(always)]
-fn take_receipt(bytes: &mut &[u8]) -> Receipt {
-    let take_fill = |bytes: &mut &[u8]| Fill {
-        offer_id: OfferId(take_long_varint(bytes)),
-        version: Revision(take_long_varint(bytes)),
-        member_id: MemberId(take_long_varint(bytes)),
-        give_good: Good(take_long_varint(bytes) as u32),
-        give_quantity: take_long_varint(bytes),
-        receive_good: Good(take_long_varint(bytes) as u32),
-        receive_quantity: take_long_varint(bytes),
+fn take_receipt(bytes: &mut &[u8]) -> Option<Receipt> {
+    let take_fill = |bytes: &mut &[u8]| {
+        Some(Fill {
+            offer_id: OfferId(take_long_varint(bytes)?),
+            version: Revision(take_long_varint(bytes)?),
+            member_id: MemberId(take_long_varint(bytes)?),
+            give_good: Good(take_long_varint(bytes)? as u32),
+            give_quantity: take_long_varint(bytes)?,
+            receive_good: Good(take_long_varint(bytes)? as u32),
+            receive_quantity: take_long_varint(bytes)?,
+        })
     };
-    Receipt {
-        proposal_id: take_request_id(bytes),
-        solver: take_text(bytes),
-        revision: Revision(take_long_varint(bytes)),
-        committed_at: take_long_varint(bytes),
-        fills: (0..take_varint(bytes)).map(|_| take_fill(bytes)).collect(),
-    }
+    Some(Receipt {
+        proposal_id: take_request_id(bytes)?,
+        solver: take_text(bytes)?,
+        revision: Revision(take_long_varint(bytes)?),
+        committed_at: take_long_varint(bytes)?,
+        fills: take_length(bytes).and_then(|fill_count| take_list(bytes, fill_count, take_fill))?,
+    })
 }
 
+/// Decodes a [`TimedResponse`], or returns `None` for invalid bytes.
 #[inline]
-pub fn take_response(input: &mut &[u8]) -> Response {
+pub fn take_response(input: &mut &[u8]) -> Option<TimedResponse> {
+    let (ticket, stage_times) = take_value(input)?;
+    Some((ticket, stage_times, take_bare_response(input)?))
+}
+
+#[inline(always)]
+fn take_bare_response(input: &mut &[u8]) -> Option<Response> {
     let [RESPONSE_WRITE, RESULT_COMMITTED, rest @ ..] = *input else { return take_value(input) };
     let bytes = &mut { rest };
-    let revision = Revision(take_long_varint(bytes));
-    let effect = match take_array(bytes) {
-        [EFFECT_OFFER] => Effect::Offer(take_offer(bytes)),
-        [EFFECT_RECEIPT] => Effect::Receipt(take_receipt(bytes)),
+    let revision = Revision(take_long_varint(bytes)?);
+    let effect = match take_array(bytes)? {
+        [EFFECT_OFFER] => Effect::Offer(take_offer(bytes)?),
+        [EFFECT_RECEIPT] => Effect::Receipt(take_receipt(bytes)?),
         _ => return take_value(input),
     };
     *input = bytes;
-    Response::Write(WriteResult::Committed(Commit { revision, effect }))
+    Some(Response::Write(WriteResult::Committed(Commit { revision, effect })))
 }

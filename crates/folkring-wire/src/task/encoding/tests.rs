@@ -1,4 +1,4 @@
-use folkring_book::{Fill, OfferStatus, Refusal};
+use folkring_book::{CompactString, Fill, OfferStatus, Refusal, Want};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -176,7 +176,7 @@ fn submissions_decode_from_their_derived_encoding() {
     let encoded = Vec::from_iter(expected.iter().flat_map(encode_value));
     let (bytes, mut task, mut subject) = (&mut &encoded[..], Task::ReadRevision, Subject::default());
     for (expected_ticket, expected_task) in &expected {
-        let ticket = take_submission(bytes, &mut task, &mut vec![Leg::default(); 2], &mut subject);
+        let ticket = take_submission(bytes, &mut task, &mut vec![Leg::default(); 2], &mut subject).unwrap();
         assert_eq!((ticket, &task), (*expected_ticket, expected_task));
         if let Task::Write(write) = &task {
             let mut encoded = Vec::new();
@@ -194,7 +194,34 @@ fn responses_have_their_derived_encoding() {
         let (response, mut encoded) = (generator.draw_response(), Vec::new());
         append_response(&mut encoded, &response);
         assert_eq!(encoded, encode_value(&response), "{response:?}");
-        let bytes = &mut &encoded[..];
-        assert_eq!((gateway::take_response(bytes), bytes.len()), (response, 0));
+        let expected = (7, None, response);
+        let bytes = &mut &encode_value(&expected)[..];
+        assert_eq!((gateway::take_response(bytes), bytes.len()), (Some(expected), 0));
+    }
+}
+
+#[test]
+fn truncated_submission_or_response_is_rejected_and_a_damaged_one_causes_no_panic() {
+    let decode_submission = |mut bytes: &[u8]| {
+        take_submission(&mut bytes, &mut Task::ReadRevision, &mut Vec::new(), &mut Subject::default())
+            .is_some()
+    };
+    let decode_response = |mut bytes: &[u8]| gateway::take_response(&mut bytes).is_some();
+    let mut generator = Generator(ChaCha8Rng::seed_from_u64(3));
+    for _ in 0..500 {
+        let submission = encode_value(&(7_u64, generator.draw_task()));
+        let response = encode_value(&(7_u64, None::<crate::StageTimes>, generator.draw_response()));
+        for (bytes, decode) in
+            [(submission, &decode_submission as &dyn Fn(&[u8]) -> bool), (response, &decode_response)]
+        {
+            assert!(decode(&bytes));
+            for index in 0..bytes.len() {
+                assert!(!decode(&bytes[..index]), "{index} bytes of {bytes:?}");
+                // The second is a length of 2^56 - 1.
+                for damage in [&[generator.0.random()][..], b"\xff\xff\xff\xff\xff\xff\xff\x7f"] {
+                    decode(&[&bytes[..index], damage, &bytes[index + 1..]].concat());
+                }
+            }
+        }
     }
 }
