@@ -68,6 +68,10 @@ impl<W> PendingWrite<W> {
         self.list_transmissions().find(|transmission| transmission.number == tag as u16)
     }
 
+    pub fn is_first_transmission(&self) -> bool {
+        self.transmission_count == 1
+    }
+
     /// Returns the tag, or `None` if two transmissions are in flight.
     pub fn add_transmission(&mut self, sequence: u64, gateway: usize, now_us: u64) -> Option<u64> {
         let slot = self.transmissions.iter_mut().find(|slot| slot.is_none())?;

@@ -242,6 +242,24 @@ impl<W> WriteScheduler<W> {
         tags
     }
 
+    /// Like [`Self::handle_close`], for a gateway that could not be reached and has received nothing. A client that had no stream there
+    /// has missed the notice of a planned stop. So a first transmission moves to the next gateway, within the same attempt.
+    pub fn handle_connection_failure(&mut self, gateway: usize, now_us: u64) -> Vec<u64> {
+        let mut tags = self.handle_close(gateway, now_us);
+        if self.selector.active() != gateway {
+            tags.retain(|&tag| {
+                let sequence = get_sequence(tag);
+                let write = self.pending.get_mut(&sequence).filter(|write| write.is_first_transmission());
+                let Some(write) = write else { return true };
+                write.remove_transmission(tag);
+                self.unsent[Route::Usual as usize].push(sequence);
+                self.send_time_us = Some(now_us);
+                false
+            });
+        }
+        tags
+    }
+
     /// Reports that more bytes of an incomplete message have arrived from `gateway`.
     pub fn handle_partial_result(&mut self, gateway: usize, now_us: u64) {
         self.record_delivery(gateway, None, now_us);

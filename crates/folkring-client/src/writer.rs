@@ -277,9 +277,13 @@ impl Writer {
                 }
             }
             StreamEvent::Closed(outcome, error) => {
+                let tags = match outcome == Outcome::Refused && error.is_gateway_failure() {
+                    true => self.scheduler.handle_connection_failure(gateway.index, now_us),
+                    false => self.scheduler.handle_close(gateway.index, now_us),
+                };
                 let result = build_failure_result(outcome, self.pool.record_error(gateway, error));
                 self.streams.retain(|(other, _)| other.index != gateway.index);
-                for tag in self.scheduler.handle_close(gateway.index, now_us) {
+                for tag in tags {
                     self.handle_result(gateway, add_tag(tag, result.clone()), now_us);
                 }
             }

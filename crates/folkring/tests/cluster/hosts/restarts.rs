@@ -193,18 +193,33 @@ fn restart_excludes_one_from_another_directory_until_it_ends() {
     run_command(&other_directory, "cluster restart 1").unwrap();
 }
 
-/// Posts through gRPC without any retry.
-#[tokio::main(flavor = "current_thread")]
-async fn post_through_streams(hosts: &Hosts, client_index: usize, record_commit: impl Fn() -> bool) {
+async fn connect_without_retries(hosts: &Hosts, client_index: usize) -> Client {
     let access = hosts.directory.read_admin_access().unwrap();
     let mut options = ClientOptions::new(access.endpoints, access.token, None);
     options.client_index = Some(client_index);
     (options.retry.request_timeout_us, options.retry.attempt_timeout_us) = (0, TIMEOUT.as_micros() as u64);
-    let client = Client::connect(options).await.unwrap();
+    Client::connect(options).await.unwrap()
+}
+
+async fn post_offer(client: &Client) {
+    let result = client.write(Operation::Post(serde_json::from_value(create_post(json!({}))).unwrap())).await;
+    assert_eq!(result.outcome(), Outcome::Committed, "{result:?}");
+}
+
+/// The clients' connections need a thread of their own to close while `stop_machine` blocks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn client_without_a_stream_fails_no_attempt_after_its_gateway_has_stopped() {
+    let mut hosts = Hosts::start_with_command(&format!("cluster init {LONG_TIMEOUTS}"));
+    let clients = futures::future::join_all((0..3).map(|index| connect_without_retries(&hosts, index))).await;
+    hosts.stop_machine(0);
+    futures::future::join_all(clients.iter().map(post_offer)).await;
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn post_through_streams(hosts: &Hosts, client_index: usize, record_commit: impl Fn() -> bool) {
+    let client = connect_without_retries(hosts, client_index).await;
     let post_offers = async || loop {
-        let result =
-            client.write(Operation::Post(serde_json::from_value(create_post(json!({}))).unwrap())).await;
-        assert_eq!(result.outcome(), Outcome::Committed, "{result:?}");
+        post_offer(&client).await;
         if !record_commit() {
             return;
         }
