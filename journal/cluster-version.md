@@ -46,8 +46,8 @@ The price: a machine that promises and then stops must run the new build once mo
 | `accept-surviving-disks` during an attempt | The recovery takes the newest map of any machine, with the attempt in it, and the next leader ends the attempt. |
 | Release 0.2.0 on the hosts | Its nodes close the connection after the hello. Two such closes and no answer identify it, where a stopped cluster refuses the connection. |
 
-Not done: the hand-written decoders of requests, candidates, keys and transactions still panic on bad bytes. Release builds abort on a panic, and a role's state could not be trusted after an unwind. Making those decoders fallible would touch every hot path, and a replica cannot
-skip a committed entry anyway. The handshake keeps unknown formats away from them. Frames, envelopes, health reports, handovers and the messages between replicas fail softly.
+Not done: the hand-written decoders of candidates, keys and transactions still panic on bad bytes. Release builds abort on a panic, and a role's state could not be trusted after an unwind. Making those decoders fallible would touch every hot path, and a replica cannot
+skip a committed entry anyway. The handshake keeps unknown formats away from them. Frames, envelopes, [submissions and responses](bugs/undecodable-batches.md), health reports, handovers and the messages between replicas fail softly.
 
 ## Making an ungated change fail
 
@@ -97,7 +97,33 @@ The simulator's upgrade scenarios also pass with the patch, where the two versio
 | The gates of the patch's hash and record | The schema and both scripts differ for version 1. |
 
 The version in the outcomes first took a byte of its own. That changed no logic, but message sizes affect simulated time, and at different commits it failed four scenarios of the wide path. One had found a real bug, a delayed carrier that was never left. Two overload scenarios
-at a round trip of 60 ms still fall below their rates with that byte. Version 1 now takes no byte, but version 2 takes two, so expect them to need attention then.
+at a round trip of 60 ms still fall below their rates with that byte. So version 1 takes no byte.
+
+### Scale 1 with the example patch
+
+This is `3a878c85` against the patched build, on three local machines.
+
+| Step | Duration | Longest gap | Failures | Violations |
+|---|---|---|---|---|
+| Forward | 89 s | 29 ms | 0 failed attempts | 0 |
+| Back | 94 s | 33 ms | 0 failed attempts | 0 |
+| Power loss in the mixed state | | 1.9 s | 1.2% of the requests | 0 |
+
+The run with the finalization did not end in time, and two earlier attempts outlasted their load. The tool then gave the load a fixed time for each step, and a roll took 47 to 94 s. Now the benchmark runs until the tool creates its `--stop-file`.
+
+## Version 2
+
+Release 0.3.0 is the real second build. These are its gated changes:
+
+| Change | Format | Gain |
+|---|---|---|
+| [The cancels of a suspension](suspension-cancel.md) | A task, a response and a message from replicas to proxies | A suspension completes without its command. |
+| Controls in the log that a backup reads | A request for the log. It also decides the revisions that name an archive's `controls/` objects. | A restore to a time has the controls of that time. |
+| [A lease for `cluster restart`](rolling-restarts.md#two-commands-at-once) | Two envelopes between the command and the sequencers | Commands on different computers exclude each other. |
+| Outcomes state version 2 with a variant that has no field | The sequencers' log, and the verdicts | Two bytes less per body and per batch of verdicts than the general form |
+
+The general form failed two scenarios, as expected: `aggressive_retries_do_not_multiply_the_work_of_a_distant_cluster` on the wide layout fell to 300 commits/s, and `backlog_of_a_long_gap_causes_no_refusal` refused 48 writes. The new variant restores the old sizes, and both pass unchanged.
+That removes the trigger and not the weakness, because two bytes should decide nothing. In the first scenario a write takes 350 to 420 ms without any queue, and the credits took every latency above 300 ms for a queue.
 
 ## The rules in detail
 

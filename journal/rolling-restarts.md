@@ -124,3 +124,49 @@ This is the wave count times the measured waves. No cluster of that size was res
 
 The second row is optimistic, because its waves were measured at the rates of scale 1, and copying a cache yields to the load. Its replicas also hold more offers. The command's own poll of every node was not measured
 above 100 machines. If the five minutes are missed, the next waves of a zone could start while its caches still fill.
+
+## Two commands at once
+
+Two commands see the end of a wave at the same time, and each may then stop a replica of the same shard. A file lock excluded only those of one directory.
+
+| Option | For | Against |
+|---|---|---|
+| A lease in the cluster map | Survives any restart | Each renewal is a map for all machines. It needs a leader, but a restart is how an operator repairs a cluster that has none. |
+| **A lease in the memory of each sequencer** | No leader and no disk. A wave restarts one sequencer, so the others remember. | It needs an expiry, and a new message and therefore cluster version 2. |
+
+Before each wave, most of the answering sequencers must grant the lease. Requiring all would let a second command abort the first, by reaching a restarted sequencer earlier. Requiring a majority of all sequencers would block the repair of two that keep exiting.
+
+The holder is the directory, the host name and the boot id, not the process. So a command that is repeated after an interruption continues at once, and the lease can last for a minute, which is longer than a poll of silent nodes. It then needs no thread of its own.
+
+## The remaining failures
+
+**Refused attempts.** A client learns of a stop from `is_closing` on a stream. One without a stream to that gateway, such as an idle client or one that has just drawn a standby, finds a closed port instead. That fits the `UNAVAILABLE` refusals
+of all four runs above. Nothing has been transmitted then, so the client now sends the write to its next gateway within the same attempt, without a backoff. It does so only for a write's first transmission, so an outage still fails attempts. This was tested on local processes, and not measured on real machines.
+
+**Gaps.** While one replica of a shard restarts, every write to it needs both others, and later writes wait until that one is stable. A stall of either machine is then a gap for the whole cluster. In the simulator, a stall of 200 ms causes no gap
+above 100 ms by itself, and does so during a restart (`known_issue_stall_of_a_second_storage_machine_pauses_clearing_during_a_restart`). That fits the gap of 211 ms, and does not depend on stripes. Only a fourth replica for the time of the restart would prevent it, which is a copy of every shard.
+
+## The rules in detail
+
+This is the behaviour at commit `63c583f4`.
+
+A planned stop has these steps:
+
+| Step | Duration | What happens |
+|---|---|---|
+| 1 | `withdrawal_notice_ms` (4 s), or no time if the gateway has had no health check for a minute | The probes fail, but the gateway still serves. Feeds end with `UNAVAILABLE`, and write streams get `is_closing`. The shipped clients move at once. |
+| 2 | Up to 0.5 s | The port closes. Each HTTP/1.1 response has `Connection: close`. |
+| 3 | Until the calls have finished, and with step 2 at most `request_timeout_ms` (5 s) | Idle connections close, and HTTP/2 connections get `GOAWAY`. |
+| 4 | A few round trips, and at most three `election_timeout_ms` | A leader hands over to its most current follower. |
+| 5 | None | The other nodes exit. Their neighbours see the connections close, and move to their standbys. |
+
+1. The command waits until every machine is ready.
+2. On each selected machine, the installed binary checks that it can run with the bundle and the data there. If one cannot, the command says why and restarts none.
+3. It restarts one *wave* of machines, and waits until every machine is ready again. It ignores nodes that the controller is still adding.
+4. After the last wave, it waits up to `health_timeout_ms` until `cluster status` shows the new state.
+
+A wave lies in one [zone](../docs/architecture.md#layout). It has at most one sequencer, one node of each shard, stripe and cache partition, one of any node's alternative sources or proxies, and a sixth of
+the machines with each job, rounded up. The leader's machine follows the other sequencers', so the leadership moves once. Three machines need three waves, and 100 to 1,000 need six to twelve. With `--json`, the result lists each wave's
+machines and duration.
+
+A wave lasts until its replicas have read their checkpoints and its caches have copied the book, at about 300,000 offers per second. Several machines that are not ready can be restarted by their ids if they fit in one wave.

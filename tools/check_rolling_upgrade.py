@@ -30,6 +30,7 @@ MAX_GAP_MS = 100
 MIN_GAP_LOOP_COUNT = 30
 PAUSE_BETWEEN_STEPS_S = 2
 WARMUP_S = 5
+FAILURE_REASONS = ("OVERLOADED", "UNAVAILABLE", "TIMEOUT")
 STEP_TIMEOUT_S = 600
 
 Step = tuple[str, Callable[[], object]]
@@ -118,6 +119,9 @@ class Upgrade:
             f"(gaps below {1_000 * MIN_GAP_LOOP_COUNT / report['cleared_per_s']:.0f} ms are not detected)",
             flush=True,
         )
+        reasons = {name: count for name, count in report["reason_counts"].items() if name in FAILURE_REASONS}
+        latencies = report["all_phases_cleared_latency_ms"]
+        print(f"  failed attempts: {reasons}; cleared loops in ms: {latencies}", flush=True)
         is_correct = check["violation_count"] + check["unverified_count"] == 0
         return is_correct, failed_share == 0 and max(timeline["longest_gap_ms"]) <= MAX_GAP_MS
 

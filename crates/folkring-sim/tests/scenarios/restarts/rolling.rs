@@ -6,7 +6,7 @@ use folkring_sim::{
     BudgetRun, MILLISECOND, MessageFate, Microseconds, PlannedStop, SECOND, Simulation, SimulationConfig,
 };
 use folkring_topology::plan_restart_wave;
-use folkring_wire::{Message, Role};
+use folkring_wire::{Message, Role, ShardId};
 
 use crate::fixture::run_scenario;
 use crate::slow_nodes::get_counter;
@@ -37,7 +37,7 @@ fn restart_all_machines(run: &mut BudgetRun) {
     }
 }
 
-fn verify_rolling_restart(configure: impl Fn(&mut SimulationConfig)) {
+fn start_load(configure: impl Fn(&mut SimulationConfig)) -> BudgetRun {
     let mut config = BudgetRun::build_config(40);
     (config.link_down_probability, config.counts_traffic) = (1.0, false);
     configure(&mut config);
@@ -45,6 +45,11 @@ fn verify_rolling_restart(configure: impl Fn(&mut SimulationConfig)) {
     run.uses_client_library = true;
     // Until then the controller takes no node for impaired.
     run.submit_requests(5_000 * MILLISECOND);
+    run
+}
+
+fn verify_rolling_restart(configure: impl Fn(&mut SimulationConfig)) {
+    let mut run = start_load(configure);
     let (started_at, map) = (run.simulation.cluster.now, run.simulation.cluster.map.clone());
     restart_all_machines(&mut run);
     run.submit_requests(2_000 * MILLISECOND);
@@ -72,6 +77,31 @@ fn single_chain_of_followers_restarts_without_a_gap_or_a_new_map() {
 #[test]
 fn wide_cluster_restarts_without_a_gap_or_a_new_map() {
     verify_rolling_restart(|config| config.set_wide_layout(2, 2));
+}
+
+/// A write needs two of a shard's three replicas, and later writes wait until it is stable.
+#[test]
+#[should_panic(expected = "the stall during the restart")]
+fn known_issue_stall_of_a_second_storage_machine_pauses_clearing_during_a_restart() {
+    let mut run = start_load(|config| config.set_wide_layout(2, 2));
+    let map = run.simulation.cluster.map.clone();
+    let replicas = map.get_replicas(ShardId(0));
+    let [restarted, stalled, _] = replicas.map(|node_id| map.nodes[&node_id].machine_id);
+    let measure_gap_of_stall = |run: &mut BudgetRun| {
+        let started_at = run.simulation.cluster.now;
+        for (is_paused, duration) in [(true, 200 * MILLISECOND), (false, SECOND)] {
+            let cluster = &mut run.simulation.cluster;
+            cluster.list_machine_nodes(stalled).into_iter().for_each(|id| cluster.set_paused(id, is_paused));
+            run.submit_requests(duration);
+        }
+        run.simulation.run_for(500 * MILLISECOND);
+        run.simulation.measure_longest_gap(started_at).0
+    };
+    let gap = measure_gap_of_stall(&mut run);
+    assert!(gap < MAX_GAP, "the stall alone caused a gap of {gap} us");
+    assert!(PlannedStop::new(&mut run.simulation.cluster, &[restarted]).poll(&mut run.simulation.cluster));
+    let gap = measure_gap_of_stall(&mut run);
+    assert!(gap < MAX_GAP, "the stall during the restart caused a gap of {gap} us");
 }
 
 #[test]
