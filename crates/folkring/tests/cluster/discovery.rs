@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 use crate::api::{Api, wait_until};
 use crate::support::*;
 
-fn assert_suspended_watch_continues_on_new_machines(has_explicit_endpoint: bool) {
+/// Returns the next line of `watch`, which is an error unless the command succeeds.
+fn resume_watch_after_replacing_all_machines(has_explicit_endpoint: bool) -> Result<Value, Value> {
     let cluster = start_cluster();
     let (directory, api) = (cluster.directory(), Api::for_gateway(&cluster, 0));
     let old_status = wait_until_healthy(directory);
@@ -32,17 +33,21 @@ fn assert_suspended_watch_continues_on_new_machines(has_explicit_endpoint: bool)
     kill_process(Pid::from_child(&child), Signal::CONT).unwrap();
     wait_until(|| child.try_wait().unwrap().is_some());
     let event: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
-    assert!(child.wait().unwrap().success(), "the client found no gateway: {event}");
+    if !child.wait().unwrap().success() {
+        return Err(event);
+    }
     assert_eq!(event["revision"], post["revision"]);
+    Ok(event)
 }
 
 #[test]
 fn suspended_command_finds_the_new_gateways_in_the_cluster_directory() {
-    assert_suspended_watch_continues_on_new_machines(false);
+    resume_watch_after_replacing_all_machines(false).unwrap();
 }
 
+/// Nothing listens at any address that it knows, so it has nobody to ask.
 #[test]
-#[should_panic(expected = "the client found no gateway")]
-fn known_issue_suspended_client_with_explicit_endpoints_finds_no_new_gateway() {
-    assert_suspended_watch_continues_on_new_machines(true);
+fn suspended_command_with_only_explicit_endpoints_reports_that_they_are_unavailable() {
+    let error = resume_watch_after_replacing_all_machines(true).unwrap_err();
+    assert!(error["message"].as_str().unwrap().starts_with("UNAVAILABLE: gateway "), "{error}");
 }
