@@ -9,7 +9,6 @@ although a new command did.
 
 **What remains.** A client with only explicit endpoints, all of whose machines are gone, has nobody to ask, and a new client with the same options fails too. It keeps trying
 them, so a DNS name that follows the gateways avoids this. Keeping a gateway open on each such machine would not help: the operator may switch a removed machine off, and a
-suspension outlasts any delay. So no fix was attempted.
+suspension outlasts any delay. The cluster cannot call a client either. So this is a limit.
 
-**Tests:** `suspended_command_finds_the_new_gateways_in_the_cluster_directory`, and `known_issue_suspended_client_with_explicit_endpoints_finds_no_new_gateway`,
-which is expected to fail.
+**Tests:** `suspended_command_finds_the_new_gateways_in_the_cluster_directory`, and `suspended_command_with_only_explicit_endpoints_reports_that_they_are_unavailable`.

@@ -56,7 +56,7 @@ impl From<Status> for Error {
         });
         let root_cause =
             std::iter::successors(std::error::Error::source(&status), |cause| cause.source()).last();
-        match root_cause {
+        match root_cause.filter(|cause| !status.message().ends_with(&cause.to_string())) {
             Some(cause) => Self::new(reason, format!("{}: {cause}", status.message())),
             None => Self::new(reason, status.message()),
         }

@@ -49,5 +49,9 @@ fn suspended_command_finds_the_new_gateways_in_the_cluster_directory() {
 #[test]
 fn suspended_command_with_only_explicit_endpoints_reports_that_they_are_unavailable() {
     let error = resume_watch_after_replacing_all_machines(true).unwrap_err();
-    assert!(error["message"].as_str().unwrap().starts_with("UNAVAILABLE: gateway "), "{error}");
+    let message = error["message"].as_str().unwrap();
+    assert!(
+        message.starts_with("UNAVAILABLE: gateway ") && message.matches("os error").count() <= 1,
+        "{message}"
+    );
 }
