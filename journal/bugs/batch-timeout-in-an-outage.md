@@ -12,4 +12,4 @@
 
 **Fix.** `Client::write_batch`, which Python now calls, refuses the writes that it has not queued by then.
 
-**Test.** `batch_sends_no_further_write_after_a_request_timeout_without_a_verdict`
+**Tests.** `batch_sends_no_further_write_after_a_request_timeout_without_a_verdict`, and `clients/python/tests/test_outage.py` on a real cluster.
