@@ -94,9 +94,12 @@ Each of these was removed once, and a test failed.
 | `CatchUpFromHints` | `lagging_shard_catches_up_from_its_hints_after_every_copy_of_a_body_is_lost` |
 | The slots of hints | `hints_include_the_slots_that_move_to_the_lagging_shard` |
 | The seal | `sealed_log_acknowledges_nothing_and_is_recovered_by_the_next_leader` |
+| A checkpoint's replay position | `truncation_after_a_checkpoint_keeps_the_slices_that_it_had_not_applied` |
+| Ignoring the stable revision while slices are repeated | `replica_that_repeats_its_slices_applies_none_because_of_a_later_stable_revision` |
+| The delay of a subscription after an abandoned slice | `replica_that_receives_abandoned_slices_subscribes_at_most_once_per_heartbeat` |
 
-No test covers a checkpoint's replay position before the unapplied slices, or ignoring the stable revision while slices are repeated. A scenario that acknowledged unstable posts, took a checkpoint and lost all logs passed without the first guard too. The start of a new
-shard's fence timer and the replicas' lag from the stable revision were not tried.
+Two earlier tests of the replay position passed without that guard. A start that finds a gap after the checkpoint's position reads the whole log instead, so the guard matters only once
+the log is truncated, and that needs a later slice to be applied. The start of a new shard's fence timer and the replicas' lag from the stable revision have no test of their own.
 
 **The seal rests on one timing assumption.** A deposed leader that has not noticed its successor for the whole stall, and to which machine logs still report, could count a returning body as stable. Raft's check of the
 quorum ends such a leadership within an election timeout, and the stall lasts at least `health_timeout_ms`.

@@ -87,8 +87,9 @@ We removed each guard in turn. The scenarios are in [`stripes.rs`](../crates/fol
 | Waiting for every named part | `machine_logs_report_no_entry_that_lacks_a_part` |
 | Skipping the stripes that an entry does not name | `paused_stripe_costs_at_most_400_ms` |
 | Counting bodies in the log's limits | `bodies_count_toward_the_log_that_is_retained_for_a_dead_replica` |
+| A part depends only on its entry and bodies | `servers_of_a_stripe_build_the_same_parts_whatever_their_clocks_and_maps`, which fails if a server uses its own clock |
 
-Only a unit test covers the hash in a body's name. No test shows that a part depends only on its entry and bodies, but `build_part` has no other input.
+Only a unit test covers the hash in a body's name.
 
 ## Faults that the first version had
 

@@ -19,7 +19,8 @@ witness could also take over without any hint, although a read had shown a write
 **Failed attempts.** The first version counted only the reports to the current leader, so a drain that also moved the leader waited for hints that existed. The second required the hints on each
 successor of a witness, where a majority suffices. Two existing scenarios timed out with those versions.
 
-**Limit.** A rebuild in place cannot wait, because its old log is already gone. The command still refuses if all three replicas of a shard lose their logs between two hints.
+**Limit.** A rebuild in place cannot wait, because its old log is already gone. The command still refuses if all three replicas of a shard lose their logs between two hints
+(`known_issue_recovery_is_refused_if_all_replicas_of_a_shard_are_rebuilt_between_two_hints`).
 
 **Cost.** While another shard lags, a drain takes up to one more health interval, or about two seconds more without a witness. In that case the leader reads the log of the outage once
 for each successor. The drain waits for as long as neither a witness nor the successor can store hints. No format changes.

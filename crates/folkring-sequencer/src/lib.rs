@@ -94,6 +94,10 @@ impl Sequencer {
         &self.consensus
     }
 
+    pub fn spare_certifier(&self) -> Option<&Certifier> {
+        self.spare_certifier.as_ref()
+    }
+
     /// See [`Consensus::verify_durable_mark`].
     pub fn verify_durable_mark(&mut self, context: &mut Context, mark: DurableMark) {
         self.consensus.verify_durable_mark(context, mark);

@@ -116,16 +116,12 @@ impl Driver {
 
     /// Only the workload has a schedule to keep, so only then do the worker and its links preempt other threads.
     fn set_stage(&mut self, stage: Stage) {
-        // A large machine often runs the servers too, which these threads would delay. So there only the workers
-        // preempt, and only if they are too many and too busy to always find an idle core. Otherwise that priority and
-        // a fixed core only lengthen the tail on a host that withholds cores; see `journal/core-affinity.md`.
-        const MIN_PREEMPTING_REQUESTS_PER_CORE_S: f64 = 6_000.0;
-        const MAX_CORES_PER_PREEMPTING_WORKER: usize = 4;
         let (is_running, core_count) = (matches!(stage, Stage::Running(_)), self.core_count);
         let is_small_machine = core_count <= MAX_SMALL_MACHINE_CORE_COUNT;
-        let is_busy = core_count <= MAX_CORES_PER_PREEMPTING_WORKER * self.context.list_local_workers().len()
-            && self.context.workload.find_peak_requests_per_s() / self.context.options.generator_count as f64
-                >= MIN_PREEMPTING_REQUESTS_PER_CORE_S * core_count as f64;
+        let requests_per_s =
+            self.context.workload.find_peak_requests_per_s() / self.context.options.generator_count as f64;
+        let is_busy =
+            is_large_machine_busy(core_count, self.context.list_local_workers().len(), requests_per_s);
         let network_priority =
             if is_running && is_small_machine { Priority::Network } else { Priority::Ordinary };
         Handle::current().spawn(async move { set_thread_priority(network_priority) });
@@ -224,6 +220,29 @@ impl Driver {
                 }
                 Ok(is_complete)
             }
+        }
+    }
+}
+
+/// A large machine often runs the servers too, which preempting threads would delay. So there only the workers preempt, and only
+/// if they are too many and too busy to always find an idle core. Otherwise that priority and a fixed core only lengthen the
+/// tail on a host that withholds cores; see `journal/core-affinity.md`.
+fn is_large_machine_busy(core_count: usize, worker_count: usize, requests_per_s: f64) -> bool {
+    const MIN_PREEMPTING_REQUESTS_PER_CORE_S: f64 = 6_000.0;
+    const MAX_CORES_PER_PREEMPTING_WORKER: usize = 4;
+    core_count <= MAX_CORES_PER_PREEMPTING_WORKER * worker_count
+        && requests_per_s >= MIN_PREEMPTING_REQUESTS_PER_CORE_S * core_count as f64
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn workers_preempt_on_32_cores_only_if_they_are_many_and_the_load_is_high() {
+        for (worker_count, scale, expected) in
+            [(8, 1.0, false), (8, 2.0, false), (8, 3.0, true), (7, 3.0, false)]
+        {
+            let is_busy = super::is_large_machine_busy(32, worker_count, scale * 85_000.0);
+            assert_eq!(is_busy, expected, "{worker_count} workers at scale {scale}");
         }
     }
 }

@@ -14,6 +14,16 @@ fn writes_resume_within_700_ms_of_a_silent_leader_failure() {
     }
 }
 
+/// The certifier's own test shows that its window grows with that revision.
+#[test]
+fn follower_prefaults_its_spare_window_up_to_the_applied_revision() {
+    let mut group = Group::start(3, build_settings());
+    (0..3).for_each(|_| assert!(group.post_offer(0, 0).is_some()));
+    group.run_for(200);
+    let (sequencer, _) = group.get_node(1).as_role::<folkring_sequencer::Sequencer>().unwrap();
+    assert_eq!(sequencer.spare_certifier().unwrap().revision().0, 3);
+}
+
 #[test]
 fn closed_connection_starts_an_election_only_if_a_majority_sees_it() {
     let mut group = Group::start(3, build_settings());

@@ -12,7 +12,7 @@ use folkring_topology::{TopologyOptions, plan_cluster};
 use folkring_wire::batch::{CommittedBatch, Control, slice_batch};
 use folkring_wire::map::MachineAddress;
 use folkring_wire::report::DurableReport;
-use folkring_wire::stream::{FetchReply, FetchRequest};
+use folkring_wire::stream::{FetchReply, FetchRequest, SubscriberMessage};
 use folkring_wire::*;
 
 use crate::generator::Generator;
@@ -45,6 +45,7 @@ pub struct Cluster {
     pub reports: BTreeMap<NodeId, DurableReport>,
     /// Messages to proxies and gateways, with their senders.
     pub received: Vec<(NodeId, Message)>,
+    pub subscription_count: usize,
     publishers: BTreeMap<NodeId, (Publisher, Context)>,
     in_flight: VecDeque<(NodeId, NodeId, Message)>,
     now_ms: u64,
@@ -86,6 +87,7 @@ impl Cluster {
             stalled_lane: None,
             reports: BTreeMap::new(),
             received: Vec::new(),
+            subscription_count: 0,
             publishers: relays
                 .map(|(&relay, _)| (relay, (Publisher::default(), create_context(relay))))
                 .collect(),
@@ -271,6 +273,8 @@ impl Cluster {
             match message {
                 _ if self.disks.contains_key(&to) => {}
                 Message::FromSubscriber(message) => {
+                    self.subscription_count +=
+                        usize::from(matches!(message, SubscriberMessage::Subscribe { .. }));
                     let (publisher, context) = self.publishers.get_mut(&to).unwrap();
                     publisher.handle_message(context, from, message);
                 }

@@ -2,6 +2,7 @@
 //! waits for one log server.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use folkring_book::{MemberId, Operation};
@@ -10,9 +11,9 @@ use folkring_sim::{
     CrashKind, Envelope, MILLISECOND, MessageFate, Microseconds, RequestIndex, SECOND, SimulationConfig,
     Workload,
 };
-use folkring_wire::map::StripeId;
+use folkring_wire::map::{ControlChange, StripeId};
 use folkring_wire::order::BodyName;
-use folkring_wire::stream::PublisherMessage;
+use folkring_wire::stream::{PublisherMessage, SubscriberMessage};
 use folkring_wire::stripe::StripeMessage;
 use folkring_wire::{Message, NodeId, Role};
 
@@ -499,5 +500,54 @@ fn leader_recovers_a_shard_that_lacks_a_body_while_other_shards_advance() {
             fixture.run_workload(10, 100 * MILLISECOND);
         }
         fixture.assert_loop_cleared_once();
+    });
+}
+
+/// One server builds its parts late, by which time it has another clock and another map than its peers had.
+#[test]
+fn servers_of_a_stripe_build_the_same_parts_whatever_their_clocks_and_maps() {
+    const SUBSCRIPTION_ID: u64 = 77;
+    run_configured_scenario(use_one_stripe, |fixture| {
+        let (servers, gateway) = (find_route(fixture).servers, fixture.gateways[0]);
+        let parts = Rc::new(RefCell::new(BTreeMap::<NodeId, Vec<_>>::new()));
+        let recorded = parts.clone();
+        fixture.cluster.network.set_filter(move |envelope| match &envelope.message {
+            Message::FromPublisher(PublisherMessage::Batches {
+                subscription_id: SUBSCRIPTION_ID,
+                batches,
+                ..
+            }) => {
+                let batches = batches.iter().filter(|batch| !batch.transactions.is_empty());
+                let contents =
+                    batches.map(|batch| (batch.position, batch.log_time, batch.transactions.clone()));
+                recorded.borrow_mut().entry(envelope.from).or_default().extend(contents);
+                MessageFate::Drop
+            }
+            _ => MessageFate::Deliver,
+        });
+        fixture.run_for(100 * MILLISECOND);
+        for server in servers {
+            let message = SubscriberMessage::Subscribe {
+                subscription_id: SUBSCRIPTION_ID,
+                after_index: None,
+                slots: None,
+            };
+            fixture.cluster.deliver_message(Envelope {
+                from: gateway,
+                to: server,
+                message: Message::FromSubscriber(message),
+            });
+        }
+        fixture.run_for(10 * MILLISECOND);
+        let machine_id = fixture.get_machine(servers[2]);
+        fixture.cluster.clock_offsets_ms.insert(machine_id, 3_000);
+        fixture.cluster.set_paused(servers[2], true);
+        (0..4).for_each(|_| _ = post_offer(fixture));
+        crate::controls::change_controls(fixture, ControlChange::ResumeMarket);
+        fixture.cluster.set_paused(servers[2], false);
+        fixture.run_for(200 * MILLISECOND);
+        let parts = parts.take();
+        assert_eq!(parts[&servers[0]].len(), 4);
+        assert!(servers.iter().all(|server| parts[server] == parts[&servers[0]]), "{parts:?}");
     });
 }

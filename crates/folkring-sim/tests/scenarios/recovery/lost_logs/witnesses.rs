@@ -130,7 +130,7 @@ fn reads_wait_only_once_for_a_storage_group_that_stores_no_hints() {
 }
 
 /// The first shard lags, and the second is its witness. The log is truncated, so each replica of the third copies a peer.
-fn verify_recovery_after_rebuilds(hint_fate: MessageFate) {
+fn verify_recovery_after_rebuilds(hint_fate: MessageFate, before_rebuilds: impl FnOnce(&mut Fixture)) {
     let mut config = SimulationConfig::new(0, 3, 3);
     let settings = &mut config.settings;
     (settings.max_log_bytes, settings.sequencer_segment_bytes, settings.stream_buffer_bytes) =
@@ -147,6 +147,7 @@ fn verify_recovery_after_rebuilds(hint_fate: MessageFate) {
     fixture.run_for(2 * SECOND);
     commit_large_posts(fixture, 1);
     fixture.run_for(SECOND);
+    before_rebuilds(fixture);
     for replica in rebuilt {
         fixture.cycle_power([replica]);
         fixture.cluster.get_damaged_disk(replica).wipe_disk();
@@ -164,14 +165,27 @@ fn verify_recovery_after_rebuilds(hint_fate: MessageFate) {
 
 #[test]
 fn logs_are_recovered_after_all_replicas_of_a_shard_were_rebuilt_during_the_outage_of_another() {
-    verify_recovery_after_rebuilds(MessageFate::Deliver);
+    verify_recovery_after_rebuilds(MessageFate::Deliver, |_| ());
 }
 
 /// Release 0.2.0 stored no hints.
 #[test]
 #[should_panic(expected = "no log still lists the loops between them")]
 fn known_issue_recovery_is_refused_if_a_shard_is_behind_the_other_logs_and_has_no_hints() {
-    verify_recovery_after_rebuilds(MessageFate::Drop);
+    verify_recovery_after_rebuilds(MessageFate::Drop, |_| ());
+}
+
+/// The witness has hints, but the next one is delayed until the third shard has lost the only logs of a later revision.
+#[test]
+#[should_panic(expected = "no log still lists the loops between them")]
+fn known_issue_recovery_is_refused_if_all_replicas_of_a_shard_are_rebuilt_between_two_hints() {
+    verify_recovery_after_rebuilds(MessageFate::Deliver, |fixture| {
+        fixture.run_for(20 * SECOND);
+        let witness = fixture.cluster.map.shards[1].replicas[0];
+        assert!(fixture.cluster.get_process_counter(witness, "shard_hint_files") > 0);
+        block_hints(fixture, |_| true);
+        commit_large_posts(fixture, 1);
+    });
 }
 
 /// Each of three shards has a storage group of its own. The log is truncated, so a successor copies a peer.
