@@ -64,26 +64,31 @@ pub(crate) fn build_cluster_status(
     status.problems.extend(consensus.describe_impaired_voters());
     status.problems.extend(describe_time_jump(consensus, &status.nodes));
     status.problems.extend(consensus.describe_clock_disagreements(context));
-    let shard_problems = describe_refusing_shards(context, leader);
-    status.is_refusing_writes = consensus.log().is_disk_full(context) || !shard_problems.is_empty();
-    status.problems.extend(shard_problems);
+    status.is_refusing_writes = consensus.log().is_disk_full(context);
+    for (problem, is_refusing) in describe_shard_problems(context, leader) {
+        status.problems.push(problem);
+        status.is_refusing_writes |= is_refusing;
+    }
     status
 }
 
-/// A shard is fenced only after a write has waited for it, so the replicas' health decides for an idle one.
-fn describe_refusing_shards(context: &Context, leader: &Leader) -> Vec<String> {
+/// Each problem comes with whether its shard refuses writes. A shard is fenced only after a write has waited for it, so the
+/// replicas' health decides for an idle one. It does not for one that syncs writes, because the reports can be seconds old.
+fn describe_shard_problems(context: &Context, leader: &Leader) -> Vec<(String, bool)> {
     let map = context.map();
     let describe_shard = |&shard_id: &ShardId| {
         let replicas = map.get_replicas(shard_id).iter();
         let impaired_count = replicas.filter(|&&replica| leader.health.is_impaired(context, replica)).count();
-        let condition = match leader.durability.refusals().get(shard_id.index()).copied().flatten() {
+        let refusal = leader.durability.refusals().get(shard_id.index()).copied().flatten();
+        let condition = match refusal {
             Some(Refusal::DiskFull) => "has a full disk and accepts only cancels",
             Some(Refusal::Overloaded) => "refuses writes until a lagging shard has caught up or has hints",
             Some(_) => "is fenced: it refuses writes until two of its replicas have caught up",
             None if impaired_count > REPLICA_COUNT / 2 => SHARD_MINORITY_CONDITION,
             None => return None,
         };
-        Some(format!("shard {shard_id} {condition}"))
+        let is_refusing = refusal.is_some() || !leader.durability.has_recent_sync(context, shard_id);
+        Some((format!("shard {shard_id} {condition}"), is_refusing))
     };
     // No write touches a shard without slots.
     BTreeSet::from_iter(&map.slot_owners).into_iter().filter_map(describe_shard).collect()

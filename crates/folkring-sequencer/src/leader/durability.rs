@@ -21,6 +21,8 @@ struct FenceTimer {
     last_touched: Revision,
     awaited: Revision,
     awaited_since: Instant,
+    /// When a majority last reported a higher revision.
+    advanced_at: Option<Instant>,
 }
 
 /// A planned map. Until it commits or is dropped, a write must be durable on a majority of its replicas too.
@@ -68,6 +70,12 @@ impl DurabilityTracker {
         &self.refusals
     }
 
+    /// Whether a majority of the shard has synced a write within the lifetime of a health report.
+    pub fn has_recent_sync(&self, context: &Context, shard_id: ShardId) -> bool {
+        let advanced_at = self.fence_timers.get(shard_id.index()).and_then(|timer| timer.advanced_at);
+        advanced_at.is_some_and(|time| context.now < time + context.settings.health_timeout())
+    }
+
     pub fn reports(&self) -> &BTreeMap<NodeId, DurableReport> {
         &self.reports
     }
@@ -91,7 +99,7 @@ impl DurabilityTracker {
         let last_touched = if self.fence_timers.is_empty() { revision } else { Revision(0) };
         self.fence_timers.resize(
             shard_count,
-            FenceTimer { last_touched, awaited: last_touched, awaited_since: context.now },
+            FenceTimer { last_touched, awaited: last_touched, awaited_since: context.now, advanced_at: None },
         );
         let previous_map = std::mem::replace(&mut self.map, state.map.clone());
         for (owner, _) in
@@ -234,8 +242,12 @@ impl DurabilityTracker {
         let next_shard = self.next_map.as_ref().and_then(|next| next.map.shards.get(shard_id.index()));
         let durable_revision = (next_shard.map(compute_majority_revision).into_iter())
             .fold(compute_majority_revision(&state.map.shards[shard_id.index()]), Ord::min);
-        self.synced_revisions[shard_id.index()] = durable_revision;
         let timer = &mut self.fence_timers[shard_id.index()];
+        if durable_revision
+            > std::mem::replace(&mut self.synced_revisions[shard_id.index()], durable_revision)
+        {
+            timer.advanced_at = Some(context.now);
+        }
         if durable_revision >= timer.awaited {
             (timer.awaited, timer.awaited_since) = (timer.last_touched, context.now);
         }

@@ -13,7 +13,7 @@ use folkring_wire::status::ClusterStatus;
 use folkring_wire::stream::PublisherMessage;
 use folkring_wire::{Message, NodeId};
 
-use crate::fixture::{Fixture, run_scenario};
+use crate::fixture::{Fixture, run_configured_scenario, run_scenario};
 use crate::slow_nodes::get_counter;
 
 fn verify_failovers(machine_count: usize, seed_count: u64, connection_delay: Microseconds) {
@@ -153,4 +153,31 @@ fn status_refuses_writes_for_an_idle_shard_without_a_majority_but_not_after_a_fa
         fixture.run_for(3 * SECOND);
         assert!(!read_status(fixture).is_refusing_writes);
     });
+}
+
+/// A replica whose log came from the lost machine needs up to 3 s to find another source, and its shard is fenced meanwhile.
+#[test]
+fn status_refuses_writes_after_a_recovery_only_until_every_shard_commits() {
+    run_configured_scenario(
+        |config| config.machine_count = 6,
+        |fixture| {
+            let (sequencers, machine_id) =
+                (fixture.list_sequencers(), fixture.get_machine(fixture.get_replicas()[0]));
+            crate::surviving_disks::lose_log(fixture, &sequencers);
+            for node_id in fixture.cluster.list_machine_nodes(machine_id) {
+                fixture.cluster.crash_node(node_id, CrashKind::PowerLoss);
+                fixture.gateways.retain(|&gateway| gateway != node_id);
+            }
+            fixture.run_for(3 * SECOND);
+            fixture.accept_disks_without([machine_id]).unwrap().unwrap();
+            let deadline = fixture.cluster.now + 5 * SECOND;
+            fixture.post_offers(20);
+            assert!(fixture.cluster.now < deadline, "the posts took more than 5 s");
+            for _ in 0..30 {
+                let status = read_status(fixture);
+                assert!(!status.is_refusing_writes, "{:?}", status.problems);
+                fixture.run_for(100 * MILLISECOND);
+            }
+        },
+    );
 }
