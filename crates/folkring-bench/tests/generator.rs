@@ -95,6 +95,7 @@ fn shipped_workloads_are_valid() {
         "fault-matrix",
         "rolling-restart",
         "wide-faults",
+        "slow-machines",
         "gray-faults",
         "overload",
     ] {
