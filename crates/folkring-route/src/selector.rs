@@ -73,6 +73,8 @@ struct Lateness<R> {
     next_probe_us: u64,
     /// With the time since which it takes hedges.
     hedge_route: Option<(R, u64)>,
+    /// Every route that has been `hedge_route`. Each probe can choose another before the last one has answered its hedges.
+    hedged_routes: Vec<R>,
     /// A standby that has answered, and when it replaces the current route.
     successor: Option<(R, u64)>,
 }
@@ -226,7 +228,8 @@ impl<R: Copy + PartialEq> RouteSelector<R> {
             }
             (self.answered_us, self.lateness) = (now_us, None);
         } else if let Some(lateness) = &mut self.lateness
-            && let Some((_, hedged_us)) = lateness.hedge_route.filter(|hedge| hedge.0 == route)
+            && let Some((_, hedged_us)) =
+                lateness.hedge_route.filter(|_| lateness.hedged_routes.contains(&route))
         {
             let timeout_us = self.hedger.get_delay_us(self.policy.min_hedge_delay_us).max(now_us - hedged_us);
             lateness.successor.get_or_insert((route, now_us + timeout_us));
@@ -335,6 +338,7 @@ impl<R: Copy + PartialEq> RouteSelector<R> {
                 awaited_since_us,
                 next_probe_us: now_us,
                 hedge_route: None,
+                hedged_routes: Vec::new(),
                 successor: None,
             });
             self.was_late = true;
@@ -363,6 +367,9 @@ impl<R: Copy + PartialEq> RouteSelector<R> {
         if is_slower || self.is_due(now_us, lateness.awaited_since_us + max_delay_us) {
             let hedged_us = lateness.hedge_route.map_or(now_us, |(_, hedged_us)| hedged_us);
             lateness.hedge_route = Some((standby, hedged_us));
+            if !lateness.hedged_routes.contains(&standby) {
+                lateness.hedged_routes.push(standby);
+            }
         } else if own_reply.is_some_and(|own_reply| own_reply.sent_us == reply.sent_us) {
             lateness.hedge_route = None;
         }

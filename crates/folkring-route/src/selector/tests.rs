@@ -157,3 +157,27 @@ fn growing_delay_that_both_routes_report_causes_no_hedge() {
         }
     }
 }
+
+/// The two standbys win the probes in turn, and a hedge takes longer than the interval between two probes.
+#[test]
+fn leaves_a_dead_route_although_each_hedge_is_answered_by_an_earlier_standby() {
+    let mut selector = RouteSelector::new(POLICY, 0);
+    selector.set_routes(&[0, 1, 2]);
+    selector.hedger.record_wait(5_000);
+    let (mut standby, mut arrivals) = (1, Vec::new());
+    let switch_ms = (0..2_000).find(|time_ms| {
+        let now_us = time_ms * 1_000;
+        let has_switched = selector.poll_switch(now_us, Some(0)).is_some();
+        if let Some(hedge_route) = selector.get_hedge_route() {
+            let answers = arrivals.extract_if(.., |route| *route != hedge_route);
+            answers.for_each(|route| selector.record_answer(now_us, route));
+            arrivals.push(hedge_route);
+        }
+        if !selector.poll_probes(now_us).is_empty() {
+            standby = 3 - standby;
+            selector.record_probe_reply(now_us, standby, now_us, 0);
+        }
+        has_switched
+    });
+    assert!(switch_ms.is_some_and(|time_ms| time_ms <= 250), "switch_ms is {switch_ms:?}");
+}
