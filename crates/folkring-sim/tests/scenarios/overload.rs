@@ -5,6 +5,7 @@
 mod changes;
 mod faults;
 mod load_run;
+mod lost_caches;
 mod lost_domains;
 mod saturation;
 mod slow_paths;
@@ -101,31 +102,47 @@ fn bulk_load_uses_most_of_the_capacity_at_any_round_trip() {
     }
 }
 
-#[test]
-fn aggressive_retries_do_not_multiply_the_work_of_a_distant_cluster() {
+fn run_distant_cluster(round_trip_ms: u64) -> LoadRun {
     let mut run = LoadRun::new(Role::Sequencer);
     run.policy = AGGRESSIVE_POLICY;
-    run.add_round_trip(100);
+    run.add_round_trip(round_trip_ms);
     run.offer_load(ORDINARY_RATE, 3_000);
-    run.print_timeline("aggressive retries");
+    run.print_timeline(&format!("aggressive retries at {round_trip_ms} ms"));
+    run
+}
+
+#[test]
+fn aggressive_retries_do_not_multiply_the_work_of_a_distant_cluster() {
+    let mut run = run_distant_cluster(100);
     assert!(run.get_commits_per_s(2_500..5_000) >= 3_800);
     assert!(run.get_counter("gateway_joined_retries") >= 15_000);
     assert!(run.get_counter("proxy_validated_requests") <= 21_000, "20,000 requests were sent");
     run.fixture.recover_and_verify();
 }
 
-/// A queue of 400 ms before the leader would cause an election, and each election would renew the queue.
-#[test]
-fn queue_stays_short_when_the_capacity_falls_below_the_ordinary_load() {
-    for cost_factor in [2, 3] {
+fn verify_losses_of_capacity(cost_factors: &[u64]) {
+    for &cost_factor in cost_factors {
         let mut run = LoadRun::new(Role::Sequencer);
         run.policy = AGGRESSIVE_POLICY;
         run.set_cost(Role::Sequencer, cost_factor * LIMITING_COST_US);
         run.offer_load(ORDINARY_RATE, 4_500);
         let (cancel_ms, rate) = (run.get_p99_ms(4_000..6_000, true), run.get_commits_per_s(4_000..6_000));
         run.print_timeline(&format!("{cost_factor} times the cost: {rate}/s, cancel p99 {cancel_ms} ms"));
-        assert!(cancel_ms <= 250 && rate * cost_factor >= 4_000);
+        assert!(cancel_ms <= 250 && rate * cost_factor >= 4_000, "the leader has a long queue");
     }
+}
+
+/// A queue of 400 ms before the leader would cause an election, and each election would renew the queue.
+#[test]
+fn queue_stays_short_when_the_capacity_falls_below_the_ordinary_load() {
+    verify_losses_of_capacity(&[2, 3]);
+}
+
+/// The grants wait in the leader's own queue, so the leases admit more than a second of work before they change. One run can be lucky.
+#[test]
+#[should_panic(expected = "the leader has a long queue")]
+fn known_issue_elections_renew_the_queue_when_the_capacity_falls_to_a_fifth() {
+    verify_losses_of_capacity(&[5, 6, 7, 8]);
 }
 
 #[test]

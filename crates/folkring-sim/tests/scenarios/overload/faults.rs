@@ -136,7 +136,7 @@ pub fn leader_that_fails_during_a_burst_costs_at_most_100_ms() {
 }
 
 #[test]
-fn backlog_of_a_burst_beyond_the_leaders_capacity_is_gone_within_a_second() {
+pub fn backlog_of_a_burst_beyond_the_leaders_capacity_is_gone_within_a_second() {
     // The leader can take 1.4 or 1.3 times the ordinary load.
     for cost in [175, 190] {
         let mut run = LoadRun::start_large_cluster(0, 1);
@@ -149,7 +149,7 @@ fn backlog_of_a_burst_beyond_the_leaders_capacity_is_gone_within_a_second() {
             "burst {cost}: recovery {recovery_ms} ms, {}",
             describe_repetitions(&run)
         ));
-        assert!(recovery_ms <= 1_000);
+        assert!(recovery_ms <= 1_000, "the backlog lasts {recovery_ms} ms");
     }
 }
 

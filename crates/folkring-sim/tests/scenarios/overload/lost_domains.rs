@@ -81,7 +81,7 @@ fn assert_zone_gets_no_job(run: &mut LoadRun, zone: u8, job: &str) {
 
 /// Both proxies of one zone are slow, so the first leader has activated a spare in another zone.
 #[test]
-fn new_leader_activates_no_proxy_that_its_predecessor_found_slow() {
+pub fn new_leader_activates_no_proxy_that_its_predecessor_found_slow() {
     let mut run = start_run(0);
     let leader_zone = get_leader_zone(&run);
     let slow_zone = (leader_zone + 1) % 3;

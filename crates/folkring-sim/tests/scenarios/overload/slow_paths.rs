@@ -7,7 +7,7 @@ use super::load_run::LoadRun;
 use super::takeovers::{PEAK_RATE, pause_machine};
 
 /// At 1.5 times the base load, the writes that pass the stale filter are 70% of the planned requests.
-fn start_run_near_plan(seed: u64, is_wide: bool) -> LoadRun {
+pub fn start_run_near_plan(seed: u64, is_wide: bool) -> LoadRun {
     let mut run = LoadRun::start_custom_cluster(seed, 1, |config| {
         config.topology.plan.load.requests_per_s = PEAK_RATE as u64 * 1_000 * 10 / 7;
         if is_wide {

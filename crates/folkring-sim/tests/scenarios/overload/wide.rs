@@ -74,3 +74,26 @@ fn known_issue_bulk_load_leaves_capacity_unused_at_a_round_trip_of_60_ms() {
         assert!(rate >= super::MIN_OVERLOAD_RATE, "rate {rate} is less than 90% of the capacity");
     });
 }
+
+/// The path then takes more than 300 ms, which the credits take for a queue.
+#[test]
+#[should_panic(expected = "less than the ordinary load")]
+fn known_issue_credits_limit_the_ordinary_load_at_a_round_trip_of_150_ms() {
+    force_wide_layout(|| {
+        let rate = super::run_distant_cluster(150).get_commits_per_s(2_500..5_000);
+        assert!(rate >= 3_800, "rate {rate} is less than the ordinary load");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the backlog lasts")]
+fn known_issue_backlog_of_a_burst_beyond_the_leaders_capacity_lasts_more_than_a_second() {
+    force_wide_layout(super::faults::backlog_of_a_burst_beyond_the_leaders_capacity_is_gone_within_a_second);
+}
+
+/// A proxy measures its stalls by the clock samples of the log, and a wide one follows no log.
+#[test]
+#[should_panic(expected = "still has a proxy under the first leader")]
+fn known_issue_controller_keeps_a_proxy_that_stalls_without_stolen_time() {
+    force_wide_layout(super::lost_domains::new_leader_activates_no_proxy_that_its_predecessor_found_slow);
+}
