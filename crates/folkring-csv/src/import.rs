@@ -20,7 +20,7 @@ use crate::earlier_imports::find_imported_offer;
 use crate::header::Column;
 use crate::known_offers::{KnownOffer, KnownOffers};
 use crate::matching::{Match, have_equal_terms, match_rows};
-use crate::plan::{ListedOffer, format_entries, insert_entry};
+use crate::plan::{ListedOffer, RefusedOffer, format_entries, insert_entry};
 use crate::reader::Row;
 use crate::steps::{Action, Step, StepRules};
 use crate::{Error, ImportPlan, ImportReport, OfferFile, Result};
@@ -48,6 +48,8 @@ pub struct Import {
     known: KnownOffers,
     /// By row number: the offers that [`find_imported_offer`] has found.
     imported_offers: FxHashMap<u64, OfferId>,
+    /// By row number: why a suspension has refused that search. A put of such a row after a resume could post it twice.
+    unchecked_rows: FxHashMap<u64, folkring_client::Error>,
     plan: ImportPlan,
     /// Whether some step of `plan` is [uncertain](Step::is_uncertain).
     is_plan_uncertain: bool,
@@ -65,9 +67,17 @@ impl Import {
             file.long_ids.check_neighbors(client).await?;
         }
         let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let (imported_offers, plan) = Default::default();
-        let mut import =
-            Self { file, mode, start_time, known, imported_offers, plan, is_plan_uncertain: false };
+        let (imported_offers, unchecked_rows, plan) = Default::default();
+        let mut import = Self {
+            file,
+            mode,
+            start_time,
+            known,
+            imported_offers,
+            unchecked_rows,
+            plan,
+            is_plan_uncertain: false,
+        };
         if import.known.offers.is_empty() && !import.known.is_incomplete && mode != ImportMode::Sync {
             (import.plan.offer_count, import.plan.absent_count) =
                 (import.file.offer_count, import.file.offer_count);
@@ -93,6 +103,7 @@ impl Import {
     async fn compare_offers(&mut self, client: &Client) -> Result<()> {
         let (mut plan, mut imported_offers, mut is_uncertain) =
             (ImportPlan::default(), FxHashMap::default(), false);
+        let mut unchecked_rows = FxHashMap::default();
         let revision = match self.known.is_incomplete && !self.file.format.has_exact_references {
             true => Some(client.get_revision().await?),
             false => None,
@@ -102,15 +113,26 @@ impl Import {
             let new_steps =
                 steps.iter().filter(|step| step.is_uncertain && matches!(step.action, Action::Create));
             let reads = stream::iter(new_steps).map(async |Step { row, .. }| {
-                let found = find_unkeyed_import(client, row).await?;
+                let found = match find_unkeyed_import(client, row).await {
+                    Err(Error::Cluster(error)) if error.reason == Reason::MemberSuspended => {
+                        return Ok((row.number, Err(error)));
+                    }
+                    found => found?,
+                };
                 if let Some(revision) = revision.filter(|_| found.is_none()) {
                     check_removed_offer(client, row, revision).await?;
                 }
-                Ok::<_, Error>(found.map(|offer_id| (row.number, offer_id)))
+                Ok::<_, Error>((row.number, Ok(found)))
             });
-            let found: Vec<_> = reads.buffer_unordered(MAX_PENDING_STEP_COUNT).try_collect().await?;
-            if found.iter().any(Option::is_some) {
-                imported_offers.extend(found.into_iter().flatten());
+            let results: Vec<_> = reads.buffer_unordered(MAX_PENDING_STEP_COUNT).try_collect().await?;
+            let previous_count = imported_offers.len();
+            for (row_number, result) in results {
+                match result {
+                    Ok(found) => imported_offers.extend(found.map(|offer_id| (row_number, offer_id))),
+                    Err(refusal) => _ = unchecked_rows.insert(row_number, refusal),
+                }
+            }
+            if imported_offers.len() > previous_count {
                 steps = self.list_steps(index, &imported_offers)?;
             }
             for step in &steps {
@@ -119,6 +141,7 @@ impl Import {
             }
         }
         (self.plan, self.imported_offers, self.is_plan_uncertain) = (plan, imported_offers, is_uncertain);
+        self.unchecked_rows = unchecked_rows;
         Ok(())
     }
 
@@ -204,7 +227,7 @@ impl Import {
     }
 
     /// Divides the writes among `clients`, which must not be empty. One client and its gateway each write on one core.
-    /// Passes the number of offers acknowledged so far to `report_progress`.
+    /// Passes the number of offers acknowledged so far to `report_progress`. Check the report's `refused_count`.
     pub async fn write_offers(
         self,
         clients: &[Client],
@@ -252,6 +275,10 @@ impl SharedWrites {
             let previous_count = report.offer_count;
             write_preceding_operations(&client, &steps).await?;
             for step in steps {
+                if let Some(refusal) = self.import.unchecked_rows.get(&step.row.number) {
+                    report.add_refusal(&step.row, refusal.reason, &refusal.message);
+                    continue;
+                }
                 match step.build_write(self.import.mode) {
                     Some(operation) => pending_steps.push_back((step, client.submit(operation).await)),
                     None => report.add_unwritten_step(&step),
@@ -339,6 +366,16 @@ fn check_result(row: &Row, result: &v1::WriteResult) -> Result<()> {
     }
 }
 
+/// Whether a control refuses only this member's write, so that the other members' rows can still commit.
+fn is_member_refusal(result: &v1::WriteResult) -> bool {
+    match result.reason() {
+        Reason::MemberSuspended => true,
+        // Only the message tells this quota from that of a paused subject.
+        Reason::QuotaExceeded => result.message.contains("open_offers_per_member"),
+        _ => false,
+    }
+}
+
 /// A put also compares the order of the alternatives, which a concurrent import may have had otherwise.
 async fn has_equal_offer(client: &Client, Row { terms, .. }: &Row) -> Result<bool> {
     let found = client.get_offer_by_key(terms.member_id.0, &terms.client_reference).await?;
@@ -352,6 +389,15 @@ impl ImportReport {
         insert_entry(&mut self.closed_offers, row, || ListedOffer::from_known_offer(row, offer));
     }
 
+    fn add_refusal(&mut self, row: &Row, reason: Reason, message: &str) {
+        self.refused_count += 1;
+        insert_entry(&mut self.refused_offers, row, || RefusedOffer {
+            offer: ListedOffer::new(row, None),
+            reason: reason.as_str_name(),
+            message: message.to_owned(),
+        });
+    }
+
     fn add_unwritten_step(&mut self, Step { row, action, .. }: &Step) {
         self.offer_count += 1;
         if let Action::LeaveClosed(offer) = action {
@@ -361,6 +407,10 @@ impl ImportReport {
 
     async fn add_result(&mut self, client: &Client, step: &Step, result: v1::WriteResult) -> Result<()> {
         let Step { row, action, .. } = step;
+        if is_member_refusal(&result) {
+            self.add_refusal(row, result.reason(), &result.message);
+            return Ok(());
+        }
         if result.reason() != Reason::KeyConflict || !Box::pin(has_equal_offer(client, row)).await? {
             check_result(row, &result)?;
         }

@@ -24,7 +24,7 @@ pub use export::{OfferExport, export_fills, export_offers};
 pub use format::{DateOrder, DecimalSeparator, Encoding, FileFormat};
 pub use import::{Import, ImportMode};
 pub use offer_file::OfferFile;
-pub use plan::{Difference, ImportPlan, ImportReport, ListedOffer, RowChange, format_entries};
+pub use plan::{Difference, ImportPlan, ImportReport, ListedOffer, RefusedOffer, RowChange, format_entries};
 pub use time::{format_time, parse_time};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -46,8 +46,11 @@ pub struct ImportReport {
     /// Those that have closed and stay closed.
     pub closed_count: u64,
     pub cancelled_count: u64,
+    /// The offers that a member's suspension or quota has refused. They are not in `offer_count`.
+    pub refused_count: u64,
     pub closed_offers: Vec<ListedOffer>,
     pub cancelled_offers: Vec<ListedOffer>,
+    pub refused_offers: Vec<RefusedOffer>,
     pub ignored_columns: Vec<String>,
 }
 
@@ -67,6 +70,14 @@ pub struct RowChange {
     #[serde(flatten)]
     pub offer: ListedOffer,
     pub differences: Vec<Difference>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RefusedOffer {
+    #[serde(flatten)]
+    pub offer: ListedOffer,
+    pub reason: &'static str,
+    pub message: String,
 }
 
 #[derive(Debug, Serialize)]
@@ -110,6 +121,18 @@ impl AsRef<ListedOffer> for RowChange {
     }
 }
 
+impl AsRef<ListedOffer> for RefusedOffer {
+    fn as_ref(&self) -> &ListedOffer {
+        &self.offer
+    }
+}
+
+fn merge_entries<T: AsRef<ListedOffer>>(list: &mut Vec<T>, entries: Vec<T>) {
+    list.extend(entries);
+    list.sort_by_key(|entry| entry.as_ref().row_number);
+    list.truncate(MAX_LISTED_COUNT);
+}
+
 /// Calls `build_entry` only if `row` is among the first.
 pub(crate) fn insert_entry<T: AsRef<ListedOffer>>(
     list: &mut Vec<T>,
@@ -138,14 +161,10 @@ impl ImportReport {
         self.updated_count += other.updated_count;
         self.closed_count += other.closed_count;
         self.cancelled_count += other.cancelled_count;
-        for (list, entries) in [
-            (&mut self.closed_offers, other.closed_offers),
-            (&mut self.cancelled_offers, other.cancelled_offers),
-        ] {
-            list.extend(entries);
-            list.sort_by_key(|offer| offer.row_number);
-            list.truncate(MAX_LISTED_COUNT);
-        }
+        self.refused_count += other.refused_count;
+        merge_entries(&mut self.closed_offers, other.closed_offers);
+        merge_entries(&mut self.cancelled_offers, other.cancelled_offers);
+        merge_entries(&mut self.refused_offers, other.refused_offers);
     }
 }
 
@@ -200,6 +219,12 @@ impl fmt::Display for ListedOffer {
             Some((status, offer_id)) => write!(formatter, ", {} offer {offer_id}", status.to_lowercase()),
             None => Ok(()),
         }
+    }
+}
+
+impl fmt::Display for RefusedOffer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}: {}", self.offer, self.reason, self.message)
     }
 }
 

@@ -97,7 +97,8 @@ pub fn run(arguments: Arguments, globals: &Globals) -> Result<()> {
         let report = (import.write_offers(&clients, report_progress).await)
             .context("the import is incomplete; repeat it to write the remaining offers")?;
         drop(bar);
-        globals.print_result(&report, || format_report(&report, sync))
+        globals.print_result(&report, || format_report(&report, sync))?;
+        if report.refused_count == 0 { Ok(()) } else { Err(crate::ReportedFailure.into()) }
     })
 }
 
@@ -137,8 +138,12 @@ fn format_report(report: &ImportReport, is_sync: bool) -> String {
         true => "These offers stay closed, because their owners cancelled them or their rows offer nothing",
         false => "These offers have closed; --sync reopens those that their owners have not cancelled",
     };
+    let refused_title = format!(
+        "The import is incomplete, because the controls that `folkring market status` shows refused {} more",
+        report.refused_count
+    );
     format!(
-        "Imported {offer_count} offers: {added_count} new, {}{}{} imported before.{}{}{}",
+        "Imported {offer_count} offers: {added_count} new, {}{}{} imported before.{}{}{}{}",
         format_count(updated_count, "updated"),
         format_count(closed_count, "closed"),
         offer_count - added_count - updated_count - closed_count,
@@ -149,7 +154,8 @@ fn format_report(report: &ImportReport, is_sync: bool) -> String {
             cancelled_count,
             REPORTED_ENTRY_COUNT
         ),
-        format_list(closed_title, &report.closed_offers, closed_count, REPORTED_ENTRY_COUNT)
+        format_list(closed_title, &report.closed_offers, closed_count, REPORTED_ENTRY_COUNT),
+        format_list(&refused_title, &report.refused_offers, report.refused_count, REPORTED_ENTRY_COUNT)
     )
 }
 

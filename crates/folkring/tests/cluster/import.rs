@@ -1,6 +1,7 @@
 //! Imports of files whose rows correct open offers.
 
 mod concurrency;
+mod controls;
 mod releases;
 mod spreadsheets;
 mod sync;

@@ -78,3 +78,14 @@ async fn adoption_does_not_revert_an_edit_after_its_comparison() {
     assert!(import.write_offers(&[client], drop).await.unwrap_err().to_string().contains("other terms"));
     assert_eq!(parse_u64(&api.get_offer(&offer)["quantity"]), 50);
 }
+
+#[tokio::test]
+async fn row_that_a_suspension_left_unchecked_is_not_posted_after_a_resume() {
+    let cluster = start_cluster();
+    import_rows(&cluster, "omitted,1,1,5,2,1,1\n", "").unwrap();
+    run_command(cluster.directory(), "member suspend 1").unwrap();
+    let (import, client) = prepare_import(&cluster, "shop", "new,1,1,5,2,1,1\n", ImportMode::Add).await;
+    run_command(cluster.directory(), "member resume 1").unwrap();
+    let report = import.write_offers(&[client], drop).await.unwrap();
+    assert_eq!((report.added_count, report.refused_count), (0, 1));
+}
