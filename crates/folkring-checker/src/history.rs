@@ -9,7 +9,8 @@ use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 
 use crate::Error;
-use crate::event::{Event, Header};
+use crate::event::{Event, FeedEvent, Header};
+use crate::excerpt::expand_excerpt;
 use crate::format::{BLOCK_PREFIX_LENGTH, BlockKind, MAGIC, encode_block_prefix, strip_version};
 use crate::json_lines::convert_json_lines;
 use crate::writer::HistoryWriter;
@@ -55,6 +56,32 @@ impl History {
         }
         Ok(Self { header, bytes, payloads })
     }
+}
+
+/// Visits the events of a history file, each recorder's in their order, and returns the header.
+/// An excerpt is visited as one transaction for each of its revisions.
+pub fn visit_history(path: &Path, mut visit_event: impl FnMut(Event)) -> Result<Header, Error> {
+    let histories = [History::from_bytes(map_file(path)?)?];
+    let mut result = Ok(());
+    for block in &Recording::new(&histories).blocks {
+        match block.kind {
+            BlockKind::Header => {}
+            BlockKind::Attempt => block.visit_events(|_, attempt| visit_event(Event::Attempt(attempt)))?,
+            BlockKind::Read => block.visit_events(|_, read| visit_event(Event::Read(read)))?,
+            BlockKind::Restriction => {
+                block.visit_events(|_, period| visit_event(Event::Restriction(period)))?
+            }
+            BlockKind::Feed => block.visit_events(|_, event| match event {
+                FeedEvent::Excerpt(excerpt) if result.is_ok() => {
+                    result = expand_excerpt(&excerpt, |transaction| {
+                        visit_event(Event::Feed(FeedEvent::Transaction(transaction.clone())));
+                    });
+                }
+                event => visit_event(Event::Feed(event)),
+            })?,
+        }
+    }
+    result.map(|()| histories[0].header.clone())
 }
 
 fn find_payloads(content: &[u8], mut offset: usize) -> Result<Vec<(BlockKind, Range<usize>)>, Error> {

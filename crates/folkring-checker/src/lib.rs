@@ -43,6 +43,7 @@ use std::path::{Path, PathBuf};
 pub use excerpt::ReceivedFrame;
 pub use format::FORMAT_VERSION;
 pub use generations::find_generation_start;
+pub use history::visit_history;
 pub use report::{Counts, Report, Violation, ViolationKind};
 pub use summary::{Summary, merge_summaries};
 pub use writer::HistoryWriter;
