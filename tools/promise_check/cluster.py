@@ -21,8 +21,10 @@ ARCHIVE_SETTINGS = ("local_history_bytes=1", "shard_memtable_bytes=32768", "shar
 
 
 class LocalCluster:
-    def __init__(self, binary: Path, directory: Path) -> None:
-        self.binary = binary.resolve()
+    def __init__(self, binary: Path, directory: Path, new_binary: Path | None = None) -> None:
+        self.binaries = [path.resolve() for path in (binary, new_binary) if path]
+        # The one that runs the commands.
+        self.binary = self.binaries[0]
         self.directory = directory
         self.environment = dict(os.environ)
 
@@ -59,7 +61,22 @@ class LocalCluster:
         if status["exit_status"] != 0:
             raise RuntimeError(f"cluster start failed: {status}")
         token = Path(status["token_file"]).read_text().strip()
-        return Target(status["endpoints"], token, create_token=self.create_trader_token, is_exclusive=True)
+        return Target(status["endpoints"], token, create_token=self.create_trader_token, may_halt=True)
+
+    def start_other_releases(self, machines: list[Json]) -> None:
+        """Starts those of the stopped `machines` to which `cluster start` would give another release."""
+        for binary in set(self.binaries) - {self.binary}:
+            for machine in (machine for machine in machines if machine["version"] == read_release(binary)):
+                options = [f"--directory={self.directory}", f"--machine-id={machine['machine_id']}"]
+                subprocess.run(
+                    ["setsid", "--fork", binary, "machine", *options],
+                    env=self.environment,
+                    stdout=subprocess.DEVNULL,
+                    stderr=subprocess.DEVNULL,
+                    check=True,
+                )
+                # `cluster start` leaves a machine alone once its supervisor holds the lock.
+                time.sleep(0.3)
 
     def link_archive(self, target: str) -> None:
         """Atomically points the archive's path to `target`, a name in the cluster's directory."""
@@ -116,6 +133,10 @@ class LocalCluster:
                     f"unhealthy after {RECOVERY_TIMEOUT_S} s: {status.get('problems')} {unhealthy}"
                 )
             time.sleep(0.3)
+
+
+def read_release(binary: Path) -> str:
+    return subprocess.check_output([binary, "--version"], text=True).split()[1]
 
 
 def list_nodes(machines: list[Json]) -> list[Json]:

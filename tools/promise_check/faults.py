@@ -6,7 +6,8 @@ import shutil
 import signal
 import sys
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -33,20 +34,26 @@ class FaultInjector:
         self.random = random.Random(seed)
         self.machines: list[Json] = []
 
-    def inject_faults(self, fault_names: list[str], duration_s: float) -> None:
+    def inject_faults(
+        self, fault_names: list[str], duration_s: float, first_names: Sequence[str] = ()
+    ) -> None:
+        """Injects all of `first_names` in order, and then `fault_names` at random until `duration_s` ends."""
         deadline = time.monotonic() + duration_s
-        pending: list[str] = []
+        pending = list(reversed(first_names))
+        required_names = list(first_names)
         try:
-            while time.monotonic() < deadline:
+            while required_names or time.monotonic() < deadline:
+                required_names = required_names[1:]
                 time.sleep(self.random.uniform(0.5, 2))
                 self.machines = self.cluster.wait_until_healthy()
                 pending = pending or self.random.sample(fault_names, len(fault_names))
                 name, started_at = pending.pop(), time.monotonic()
                 self.record.faults.append({"name": name, "started_at": started_at})
                 getattr(self, name)()
-                self.cluster.wait_until_healthy()
+                releases = Counter(machine["version"] for machine in self.cluster.wait_until_healthy())
+                elapsed_s = time.monotonic() - started_at
                 print(
-                    f"{started_at:.1f} {name}: healthy after {time.monotonic() - started_at:.1f} s",
+                    f"{started_at:.1f} {name}: {dict(releases)} healthy after {elapsed_s:.1f} s",
                     file=sys.stderr,
                 )
         except TimeoutError as error:
@@ -85,6 +92,7 @@ class FaultInjector:
         time.sleep(self.random.uniform(1, 2))
         if change_disk:
             change_disk()
+        self.cluster.start_other_releases(machines)
         with ThreadPoolExecutor(1) as pool:
             start = pool.submit(self.cluster.run_command, "cluster", "start")
             has_started = wait([start], OPERATOR_DELAY_S).done and start.result()["exit_status"] == 0
@@ -193,6 +201,15 @@ class FaultInjector:
         else:
             self.restart_nodes(lost + lagging, lambda: self.empty_directories(lost))
             self.accept_surviving_disks()
+
+    def lose_all_logs_and_power(self) -> None:
+        """The worst case of `lose_sequencer_logs`, which draws it only sometimes."""
+        sequencers = self.list_role("sequencer")
+        send_signal(self.list_role("shard"), signal.SIGSTOP)
+        time.sleep(self.random.uniform(0.1, 0.6))
+        self.restart_machines(
+            self.machines, lambda: self.empty_directories(sequencers), may_need_operator=True
+        )
 
     def interrupt_archive(self) -> None:
         """A file replaces the archive's directory, if the cluster has one."""

@@ -68,7 +68,8 @@ class Record:
     """`max_clock_offset_s` bounds the difference between the clients' clock and the cluster's.
     `retention_s` is the time for which old revisions and feed positions must last.
     `clock_steps` has the start, the end and the offset of each step of most servers' clocks.
-    `max_log_loss_count` is the number of times that an operator accepted the surviving disks."""
+    `max_log_loss_count` is the number of times that an operator accepted the surviving disks.
+    `load` has parts of the report of a `folkring bench` that ran meanwhile."""
 
     member_ids: list[int]
     retention_s: float = DEFAULT_RETENTION_S
@@ -83,6 +84,7 @@ class Record:
     clock_steps: list[tuple[float, float, float]] = field(default_factory=list)
     max_log_loss_count: int = 0
     controls: list[Json] = field(default_factory=list)
+    load: Json = field(default_factory=dict)
 
     def get_earliest_time(self, timestamp: float) -> float:
         """Returns the lowest Unix time that the cluster's clock can show at the monotonic `timestamp`."""

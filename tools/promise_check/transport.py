@@ -23,8 +23,8 @@ class Target:
     tls_context: ssl.SSLContext | None = None
     # Returns a new trader token for a subject. Without it, no revocation is checked.
     create_token: Callable[[str], str] | None = None
-    # Whether no other load uses the cluster, so that the run may halt the market.
-    is_exclusive: bool = False
+    # Whether the run may halt the market and set a quota, which affects every other client too.
+    may_halt: bool = False
 
     def open_connection(self, endpoint: str, timeout_s: float) -> http.client.HTTPConnection:
         url = urlsplit(endpoint)
@@ -87,7 +87,9 @@ class RecordingClient:
         pages: list[Json] = []
         while not pages or pages[-1]["next_page_token"]:
             suffix = f"&page_token={quote(pages[-1]['next_page_token'])}" if pages else ""
-            exchange = self.retry_until_final(Request("page", request.path + suffix), deadline)
+            # A later page may find the first one's revision expired, as in a new log generation.
+            arguments = {"revision": int(pages[0]["revision"])} if pages and "revision" in pages[0] else {}
+            exchange = self.retry_until_final(Request("page", request.path + suffix, arguments), deadline)
             if exchange.http_status != 200:
                 return exchange
             pages.append(exchange.response)

@@ -20,6 +20,9 @@ def verify_record(record: Record) -> Report:
     report.check_rule(
         "log_generation_needs_operator", len(log_losses) <= record.max_log_loss_count, log_losses
     )
+    if record.load:
+        check = record.load.get("check", {})
+        report.check_rule("load_has_no_violation", check.get("violation_count") == 0, check or record.load)
     verify_revocations(record, report)
     writes = WriteVerifier(record, report)
     writes.verify_writes()

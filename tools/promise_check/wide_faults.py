@@ -170,4 +170,5 @@ OPTIONAL_FAULTS = index_faults(
     WideFaultInjector.empty_stripe_majority,
     WideFaultInjector.lose_ordered_bodies,
     WideFaultInjector.fill_log_server_disks,
+    WideFaultInjector.lose_all_logs_and_power,
 )

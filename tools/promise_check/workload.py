@@ -40,8 +40,10 @@ class Workload:
         self.first_revision = self.view.revision
         steps = [self.send_trader_write] * 5 + [self.send_proposal] * 6
         steps += [self.repeat_write] * 2 + [self.send_read] * 4 + [self.revoke_token, self.change_control]
-        subscribers = [self.resume_feed, self.resume_feed, self.replay_feed, self.follow_member]
-        with self.run_threads([self.record_status, *(subscribers if self.reads_whole_book else [])]):
+        readers = [self.resume_feed, self.resume_feed, self.replay_feed]
+        if not self.reads_whole_book:
+            readers = [self.read_filtered_snapshot, self.follow_member, self.follow_member]
+        with self.run_threads([self.record_status, *readers, self.follow_member]):
             with self.run_threads(steps):
                 inject_faults()
             self.audit_final_state()
@@ -129,6 +131,12 @@ class Workload:
         weights, reads = zip(*weighted_reads, strict=True)
         self.complete_request(client, generator.choices(reads, weights)[0], 2)
 
+    def read_filtered_snapshot(self, client: RecordingClient) -> None:
+        """The servers scan the whole book for it, so it is rare."""
+        goods = ",".join(map(str, requests.GOODS))
+        self.complete_request(client, Request("snapshot", f"/v1/snapshot?page_size=10000&goods={goods}"), 30)
+        time.sleep(client.random.uniform(0, 4))
+
     def revoke_token(self, client: RecordingClient) -> None:
         if self.target.create_token:
             revocation.record_revocation(client, self.target.create_token)
@@ -215,22 +223,8 @@ class Workload:
         with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as pool:
             list(pool.map(complete_partition, range(AUDIT_THREAD_COUNT)))
 
-    def audit_final_state(self) -> None:
-        """Repeats every write, cancels what is open to prove that nothing is locked, and reads it all."""
-        member_ids = self.record.member_ids
-        self.complete_requests(self.writes)
-        if self.reads_whole_book:
-            self.complete_requests(
-                [Request(kind, f"/v1/{kind}?page_size=1000") for kind in ("snapshot", "fills")]
-            )
-        body = {"request_id": "audit"}
-        self.complete_requests(
-            [
-                Request("cancel_all", f"/v1/members/{member_id}/cancel-all", {"member_id": member_id}, body)
-                for member_id in member_ids
-            ]
-        )
-        offer_ids = self.view.offer_ids
+    def list_audit_reads(self) -> list[Request]:
+        member_ids, offer_ids = self.record.member_ids, self.view.offer_ids
         reads = [
             requests.build_offer_read(offer_ids[start : start + 100])
             for start in range(0, len(offer_ids), 100)
@@ -246,7 +240,24 @@ class Workload:
         reads += [
             requests.build_fill_stream_read(revision - 1, 50) for revision in sorted(loop_revisions)[::10]
         ]
-        self.complete_requests([*reads, revocation.build_audit_listing(self.record)])
+        return [*reads, revocation.build_audit_listing(self.record)]
+
+    def audit_final_state(self) -> None:
+        """Repeats every write, cancels what is open to prove that nothing is locked, and reads it all."""
+        member_ids = self.record.member_ids
+        self.complete_requests(self.writes)
+        if self.reads_whole_book:
+            self.complete_requests(
+                [Request(kind, f"/v1/{kind}?page_size=1000") for kind in ("snapshot", "fills")]
+            )
+        body = {"request_id": "audit"}
+        self.complete_requests(
+            [
+                Request("cancel_all", f"/v1/members/{member_id}/cancel-all", {"member_id": member_id}, body)
+                for member_id in member_ids
+            ]
+        )
+        self.complete_requests(self.list_audit_reads())
         deadline = time.monotonic() + 30
         while min(self.feed_positions.values(), default=self.view.revision) < self.view.revision:
             if time.monotonic() > deadline:

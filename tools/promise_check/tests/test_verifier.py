@@ -173,6 +173,19 @@ def extend_halt(record: Record) -> None:
     next(period for period in record.controls if period["name"] == "halt")["revision"] = 0
 
 
+def fill_other_offer_during_halt(record: Record) -> None:
+    period = next(period for period in record.controls if period["name"] == "halt")
+    period["changes"].append({"offer_id": "1", "filled_quantity": "1", "status": "OPEN"})
+
+
+def cancel_offers_after_resume(record: Record) -> None:
+    record.controls[0]["resumed_offer_count"] = 0
+
+
+def lose_report_of_load(record: Record) -> None:
+    record.load = {"error": "the final book could not be read"}
+
+
 def exceed_open_offer_limits(record: Record) -> None:
     for period in record.controls:
         period["open_offer_count"] = period.get("limit", 0) + 1
@@ -203,6 +216,9 @@ def lose_last_acknowledged_post_with_log(record: Record) -> None:
 
 SEEDED_VIOLATIONS: dict[str, Callable[[Record], None]] = {
     "halt_allows_only_cancels": extend_halt,
+    "halted_feed_has_only_cancels": fill_other_offer_during_halt,
+    "resume_keeps_new_offers": cancel_offers_after_resume,
+    "load_has_no_violation": lose_report_of_load,
     "suspension_limits_open_offers": exceed_open_offer_limits,
     "quota_limits_open_offers": exceed_open_offer_limits,
     "member_events_are_gapless": skip_member_events,
