@@ -101,4 +101,6 @@ Feed gateways keep no connection to a proxy open, and the health reports arrive 
 3. Do more stripes bring scale 5 with 16 wants within 150 ms on 200 servers?
 4. Is the base load on the largest cluster that we can have within 1.2 times its p99 on 100 servers, and what is the highest scale there?
 
-The first three need 500 servers, of which the cost model leaves only feed gateways idle, and 180 generators with two cores. The fourth gets a cluster of its own, with the final code.
+We asked for 500 servers and 170 generators, but no cluster of more than 500 machines was available. So the first three use 340 servers and 160 generators with two cores. The fourth gets a cluster of its own, with the final code.
+
+5. After the first cluster: does the leader's queue prevent the elections? What is the highest scale of a one-core leader, and do sequencers with two cores carry scale 20?

@@ -6,7 +6,8 @@
 //!
 //! The path can be several times longer after the fault than before it, and a fixed window then carries less than the load. So after
 //! the first result, the window includes the new requests, which the credits have admitted, and the backlog stops growing. Each request
-//! that completes enlarges the window too, which ends the backlog.
+//! that completes enlarges the window too, which ends the backlog. The window does not grow while the leader reports a limit of its
+//! capacity, and it starts again if requests return unanswered.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -50,9 +51,12 @@ impl Proxy {
         if self.backlog.is_empty() {
             let credit_count = self.grant.map_or(0, |grant| grant.get_credit_count());
             self.backlog.first_window_count = 2 * credit_count.max(context.settings.min_in_flight_requests);
+        }
+        let is_new = request.arrived_at == context.now;
+        if !is_new || self.backlog.is_empty() {
             (self.backlog.released_count, self.backlog.arrived_count) = (0, 0);
         }
-        self.backlog.arrived_count += usize::from(request.arrived_at == context.now);
+        self.backlog.arrived_count += usize::from(is_new);
         self.backlog.requests.push_back(request);
     }
 
@@ -67,6 +71,9 @@ impl Proxy {
         let Backlog {
             first_window_count, released_count, arrived_count, portion_count, portion_pacer, ..
         } = &mut self.backlog;
+        if self.grant.is_some_and(|grant| grant.baseline.max_weight_per_s.is_some()) {
+            (*released_count, *arrived_count) = (0, 0);
+        }
         let completed_count = released_count.saturating_sub(active_count);
         let window_count =
             *first_window_count + completed_count + if completed_count > 0 { *arrived_count } else { 0 };

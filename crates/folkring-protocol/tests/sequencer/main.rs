@@ -3,5 +3,6 @@
 mod durability;
 mod elections;
 pub(crate) mod group;
+mod intake;
 mod old_disks;
 mod orders;

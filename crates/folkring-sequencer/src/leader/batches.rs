@@ -77,7 +77,7 @@ impl Leader {
         if self.verdicts.count_uncommitted() >= MAX_UNCOMMITTED_BATCH_COUNT {
             return None;
         }
-        if let Some(counter_name) = self.find_refusal_cause(header, &content) {
+        if let Some(counter_name) = self.find_refusal_cause(context, header, &content) {
             context.count_event(counter_name);
             context
                 .add_to_counter("sequencer_bodies_refused", matches!(content, Content::Keys { .. }).into());
@@ -91,6 +91,7 @@ impl Leader {
         let CertifiedBatch { outcomes, shard_revisions, candidate_count, revalidation_count } =
             self.certify_content(context, consensus, header, &content);
         let (Content::Candidates(bytes) | Content::Keys { keys: bytes, .. }) = &content;
+        self.intake.certified_count += candidate_count;
         context.add_to_counter("sequencer_candidates", candidate_count);
         context.add_to_counter("sequencer_candidate_bytes", bytes.len() as u64);
         context.add_to_counter("sequencer_verdict_bytes", outcomes.count_bytes() as u64);
@@ -119,10 +120,18 @@ impl Leader {
     ///
     /// A map takes effect in log order, so it counts from its proposal on. The leader sees no member or subject, and the
     /// proxy decides each request again under that map.
-    fn find_refusal_cause(&self, header: &BodyHeader, content: &Content) -> Option<&'static str> {
+    fn find_refusal_cause(
+        &self,
+        context: &Context,
+        header: &BodyHeader,
+        content: &Content,
+    ) -> Option<&'static str> {
         let map = &self.newest_map.1;
         if header.map_version < map.get_admission_version() {
             return Some("sequencer_batches_refused_for_revocations");
+        }
+        if self.intake.is_batch_overdue(context) {
+            return Some("sequencer_batches_refused_for_delay");
         }
         // A body without candidates is a read, which no log server has stored.
         let Content::Keys { stripe_id, name, holders, keys } = content else { return None };

@@ -5,6 +5,7 @@ mod duplicates;
 pub(crate) mod durability;
 mod hints;
 mod horizons;
+mod intake;
 pub(crate) mod log_time;
 pub mod maintenance;
 mod next_entry;
@@ -22,25 +23,25 @@ use folkring_role::pacing::{TickBarrier, TickController};
 use folkring_wire::batch::Control;
 use folkring_wire::credit::Demand;
 use folkring_wire::map::LogSource;
-use folkring_wire::order::{BodyHeader, BodyKeys};
 use folkring_wire::sequencer::entry::EntryHeader;
 use folkring_wire::{ClusterMap, Message, NodeId, Role};
 
-use self::batches::Content;
 use self::duplicates::DuplicateFilter;
 use self::durability::DurabilityTracker;
 use self::hints::HintWriter;
 use self::horizons::Horizons;
+use self::intake::Intake;
 use self::log_time::LogClock;
 use self::maintenance::Maintenance;
 use self::next_entry::{BodyHorizon, NextEntry};
-use self::verdicts::{Route, VerdictQueue};
+use self::verdicts::VerdictQueue;
 
 pub(crate) struct Leader {
     pub term: u64,
     pub health: HealthTable,
     pub durability: DurabilityTracker,
     pub hints: HintWriter,
+    intake: Intake,
     certifier: Certifier,
     duplicates: DuplicateFilter,
     verdicts: VerdictQueue,
@@ -83,6 +84,7 @@ impl Leader {
             health: HealthTable::default(),
             durability,
             hints: HintWriter::default(),
+            intake: Intake::default(),
             certifier,
             duplicates: DuplicateFilter::default(),
             verdicts: VerdictQueue::default(),
@@ -110,25 +112,8 @@ impl Leader {
         let state = consensus.applied();
         self.durability.update_map(context, state);
         match message {
-            Message::Certify { term, .. } if term != self.term => {
-                context.send_message(from, Message::Leader { term: self.term, leader: context.node_id });
-            }
-            Message::Certify { name, term, tick, map_version, positions, demand, candidates } => {
-                self.entry_barrier.record_arrival(context, from, tick);
-                let header = BodyHeader { batch_name: name, term, tick, map_version, positions, demand };
-                self.handle_batch(context, consensus, Route::Direct, header, Content::Candidates(candidates));
-            }
-            Message::CertifyKeys { stripe_id, tick, bodies } => {
-                self.entry_barrier.record_arrival(context, from, tick);
-                for BodyKeys { name, header, holders, keys } in bodies {
-                    if header.term == self.term {
-                        let content = Content::Keys { stripe_id, name, holders, keys };
-                        self.handle_batch(context, consensus, Route::Carrier(from), header, content);
-                    } else {
-                        let message = Message::Leader { term: self.term, leader: context.node_id };
-                        context.send_message(header.batch_name.proxy, message);
-                    }
-                }
+            Message::Certify { .. } | Message::CertifyKeys { .. } => {
+                self.queue_batches(context, consensus, from, message)
             }
             Message::GetLogBounds => {
                 let (log, horizon) = (consensus.log(), self.body_horizon.index);
@@ -163,7 +148,7 @@ impl Leader {
         let shards =
             state.map.list_shards().map(|shard_id| state.map.get_replicas(shard_id).map(get_progress));
         let replica_lag = self.replica_lag.measure_lag(context.now, stable_revision, shards);
-        let load_percent = self.entry_barrier.get_tick(context).load_percent;
+        let load_percent = self.intake.adjust_load_percent(self.entry_barrier.get_tick(context).load_percent);
         self.credits.record_demand(context, proxy, demand, load_percent, replica_lag);
     }
 
@@ -211,6 +196,7 @@ impl Leader {
 
     pub fn poll(&mut self, context: &mut Context, consensus: &mut Consensus) {
         self.certifier.grow_window(compute_window_entry_count(context), context.advise_huge_pages);
+        self.poll_intake(context, consensus);
         let state = consensus.applied();
         self.durability.follow_commits(context, state);
         self.body_horizon.follow_commits(context, state.index());
