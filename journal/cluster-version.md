@@ -123,7 +123,28 @@ Release 0.3.0 is the real second build. These are its gated changes:
 | Outcomes state version 2 with a variant that has no field | The sequencers' log, and the verdicts | Two bytes less per body and per batch of verdicts than the general form |
 
 The general form failed two scenarios, as expected: `aggressive_retries_do_not_multiply_the_work_of_a_distant_cluster` on the wide layout fell to 300 commits/s, and `backlog_of_a_long_gap_causes_no_refusal` refused 48 writes. The new variant restores the old sizes, and both pass unchanged.
-That removes the trigger and not the weakness, because two bytes should decide nothing. In the first scenario a write takes 350 to 420 ms without any queue, and the credits took every latency above 300 ms for a queue.
+That removes the trigger and not the weakness, because two bytes should decide nothing. In the first scenario a write takes 350 to 420 ms without any queue, and the credits take every latency above 300 ms for a queue.
+`known_issue_credits_limit_the_ordinary_load_at_a_round_trip_of_150_ms` shows that limit.
+
+### Rehearsals
+
+These are single runs of `63c583f4` against `5f2938d3` at scale 0.1, with 20 fleets and ten feeds. Compilers and tests kept the host's load at 57 to 117. A run detects gaps from 34 ms on, and a dash means none.
+
+| Step | Inline, three machines | Five machines, two stripes, two cache partitions |
+|---|---|---|
+| Forward | 9.1 s, - | 12.8 s, gap 153 ms |
+| Back | 9.1 s, - | 12.4 s, 39 ms |
+| Forward, the first machines | 3.2 s, 39 ms | 5.1 s, - |
+| Power loss of all machines, mixed | 609 ms, 1,131 failed attempts | 631 ms, 1,642 |
+| Forward, the others | 6.1 s, 34 ms | 7.8 s, 167 ms |
+| Finalize | 0.3 s, - | 0.6 s, 50 ms |
+| Restart at version 2 | 7.3 s, 68 ms | 12.5 s, - |
+| Failed attempts in the other steps; failed requests; violations | 0; 0; 0 | 0; 0; 0 |
+
+I looked for the cause of the wide gaps with 15 restarts of single machines. Two gaps exceeded 100 ms. By the logs, one ended before any node had exited, and the other began 0.36 s after all were listening again. The handover between them caused none. That points to the host.
+
+With the workload's 300 fleets, three runs at scales 0.02 and 0.05 had up to 24,722 failed attempts in a step, and the one with a debug build had failed requests. I suspected the restarts. But the timeouts also came during the finalization, the sampled time was in the client's
+stages, and they vanished with 20 fleets. At that scale the generator has one thread for all its clients, which the busy host starved.
 
 ## The rules in detail
 
