@@ -126,6 +126,8 @@ No return deposed a leader. In the second cluster's measured periods no gateway 
 
 ## What remains
 
+[A later entry](waits-instead-of-refusals.md) continues with the first two.
+
 - **A write gateway has no reserve for a lost zone.** The remaining refusals came from the intake of a few saturated gateways. In the bad inline loss, the gateways were at 55 to 60% beforehand, with a tick of 4 ms. Half as many
   clients again took six of them to 75%, at which their hosts withheld another 17 to 22%, and one turn of the event loop took up to 134 ms. The retries then tripled their requests, and 15,276 attempts timed out. The tick reached only 7 ms in 2.5 s.
   A tick that leaves the gateways a third in reserve, or that lengthens at once when a zone is lost, is the next experiment. In the last wide fault a generator that lost 63% of its time added 940,000 timeouts and their retries, so that fault says little.

@@ -200,4 +200,4 @@ More stripes for wide offers are the next experiment. At scale 7, 100 servers ar
 | Log server | 36; 25; 29 | 158; 103; 99 | 0 |
 | Cache | 84; 62; 67 | 251; 204; 430 | 0; 0; **19,140** |
 
-Each loss of the leader now took one election. The cache's power loss also caused refusals on the third cluster, and we have not diagnosed them. Its partition's other copy then answers alone, and the retries succeeded.
+Each loss of the leader now took one election. The cache's power loss also caused refusals on the third cluster, and the retries succeeded. [A later entry](waits-instead-of-refusals.md) traces them to the replicas' lag.

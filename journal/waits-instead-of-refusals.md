@@ -37,6 +37,8 @@ jumps, the whole stall counts as lag, and the credits fall just when the backlog
 | **Only the stable revision** | 0; 16 to 124 | **0**; 69 to 1,530 | **0**; 159 to 8,440 |
 | Both | The same | The same | The same |
 
+In these runs the stall covers one of the replicas' turns, so they apply nothing for two intervals. A first version of the scenario lacked that, and passed without the change.
+
 That this caused the real refusals fits the sequence and is the only candidate that reproduced, but it is an inference. The lost cache only adds validations to replicas that have no reserve. The leader now logs `writes wait for credits`,
 with the latency, the load and the lag, once per second while writes wait for more than 100 ms. So the next such run will name its cause.
 
@@ -85,7 +87,8 @@ successor has the same queue.
 | The window grows only by new requests while the grant has a limit | 3 | 3 |
 | It does not grow then | 8 | 1 |
 
-We did not keep the last rule. A leader above 70% load also sets that limit, and a fixed window once caused [an endless backlog](bugs/endless-backlog.md).
+A leader above 70% load also sets that limit, and a fixed window once caused [an endless backlog](bugs/endless-backlog.md). So we kept the last rule only when [scale 20](scale-twenty.md) showed the same storm on real machines.
+The runs that still miss the limits are a `known_issue_` scenario.
 
 ## Distant stripes
 

@@ -15,6 +15,8 @@ that nobody has read can hide a fault of the product. [`overload/wide.rs`](../cr
 
 ## Overload scenarios that stay inline
 
+Each row marked as open has a `known_issue_` scenario on the wide layout.
+
 | Scenario | On the wide layout |
 |---|---|
 | `credits_delay_no_write_of_a_burst_or_after_a_rise_of_the_round_trip` | No write waits for a credit. The p99 is five round trips, and the scenario allows four. |

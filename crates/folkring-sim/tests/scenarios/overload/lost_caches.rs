@@ -7,7 +7,7 @@ use super::faults::cut_power;
 use super::slow_paths::start_run_near_plan;
 use super::takeovers::PEAK_RATE;
 
-/// Two replicas of a shard apply the log only every 300 ms. Their machines then stall for 240 ms, which stops the stable revision.
+/// Two replicas of a shard apply the log only every 300 ms. Their machines then stall for 400 ms, which stops the stable revision.
 #[test]
 fn stall_of_a_storage_group_after_the_loss_of_a_cache_does_not_lower_the_credits() {
     let mut run = start_run_near_plan(0, true);
@@ -20,7 +20,7 @@ fn stall_of_a_storage_group_after_the_loss_of_a_cache_does_not_lower_the_credits
         replicas.iter().flat_map(|replica| cluster.list_machine_nodes(cluster.hosts[replica].machine_id)),
     );
     let cycle = [(&replicas, 280), (&Vec::new(), 20)];
-    let stall = [(&replicas, 100), (&machine_nodes, 240), (&replicas, 40), (&Vec::new(), 20)];
+    let stall = [(&replicas, 40), (&machine_nodes, 400), (&replicas, 240), (&Vec::new(), 20)];
     for (paused_nodes, duration_ms) in [&cycle[..], &cycle, &stall, &cycle, &cycle].concat() {
         for &node_id in &machine_nodes {
             run.fixture.cluster.set_paused(node_id, paused_nodes.contains(&node_id));
