@@ -95,3 +95,61 @@ impl Proxy {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use folkring_test_support::build_context;
+    use folkring_wire::credit::{Baseline, Grant};
+    use folkring_wire::{Instant, Role, Settings};
+
+    use super::*;
+    use crate::request::RequestState;
+
+    /// That of the first window, which is twice the credits.
+    const FIRST_PORTION_COUNT: usize = 100;
+
+    fn add_request(proxy: &mut Proxy, context: &mut Context, arrived_at: Instant) {
+        let request =
+            RequestState { arrived_at, ..RequestState::new(Task::Expire(Vec::new()), None, Instant::NEVER) };
+        proxy.add_to_backlog(context, request.into());
+    }
+
+    fn create_proxy_with_backlog(max_weight_per_s: Option<u64>) -> (Proxy, Context) {
+        let mut context =
+            build_context(Role::Proxy, Settings { min_in_flight_requests: 1, ..Settings::default() });
+        let mut proxy = Proxy::new(&context);
+        let credit_count = (FIRST_PORTION_COUNT * PORTIONS_PER_WINDOW / 2) as u64;
+        let baseline = Baseline { max_weight_per_s, ..Baseline::default() };
+        proxy.grant = Some(Grant { credit_count, lease_us: 0, baseline });
+        context.now = Instant(1);
+        (0..2_000).for_each(|_| add_request(&mut proxy, &mut context, Instant(0)));
+        (proxy, context)
+    }
+
+    /// Returns the size of the next portion, whose requests complete at once.
+    fn release_portion(proxy: &mut Proxy, context: &mut Context) -> usize {
+        context.now = context.now + MAX_PORTION_INTERVAL;
+        proxy.release_backlog(context);
+        std::mem::take(&mut proxy.unvalidated).len()
+    }
+
+    #[test]
+    fn window_grows_with_completed_requests_unless_the_leader_reports_a_limit() {
+        for (max_weight_per_s, expected) in [(None, [100, 117, 137]), (Some(1_000), [FIRST_PORTION_COUNT; 3])]
+        {
+            let (proxy, context) = &mut create_proxy_with_backlog(max_weight_per_s);
+            let portion_counts = [(); 3].map(|()| release_portion(proxy, context));
+            assert_eq!(portion_counts, expected, "max_weight_per_s is {max_weight_per_s:?}");
+        }
+    }
+
+    #[test]
+    fn window_starts_again_when_a_request_returns_unanswered_but_not_for_a_new_one() {
+        for (is_new, expected) in [(true, 137), (false, FIRST_PORTION_COUNT)] {
+            let (proxy, context) = &mut create_proxy_with_backlog(None);
+            (0..2).for_each(|_| _ = release_portion(proxy, context));
+            add_request(proxy, context, if is_new { context.now } else { Instant(0) });
+            assert_eq!(release_portion(proxy, context), expected, "is_new is {is_new}");
+        }
+    }
+}
