@@ -40,3 +40,17 @@ Until an upgrade is finalized, a proxy may be of the older build. The gateway th
 
 The checker had accepted any cancel of the member after a recorded cancel-all with an unknown outcome. The operation `suspension_cancel` explains a transaction only until the resume is acknowledged. The simulator's
 operator now starts the cancel 2 s late in a quarter of its suspensions, and resumes without waiting for it in another quarter.
+
+Each of these was removed once, and a scenario in `suspensions.rs` failed: the proxy's check of its map (three scenarios), the leader's check of the admission version (one), and the replicas' scan (four).
+
+## Measurements
+
+Three local machines with two shards ran on a host with a load average above 100, so the times show only that nothing became much slower. `63c583f4` was a release build, and the others were optimized debug builds.
+Each cell has all runs.
+
+| Build | One offer | 100,000 offers | 100,000 offers, with the command and every gateway and proxy killed as soon as the map had changed |
+|---|---|---|---|
+| `63c583f4` | 49 ms | 4.5 s, 6.0 s | Still open after 15 s |
+| This design, inline | 66 ms | 5.0 s, 5.9 s | Closed after 6.3 s |
+| This design, two stripes and two cache partitions | 54 ms | 5.3 s, 5.9 s | Closed after 5.6 s |
+| This build under cluster version 1 | 49 ms | 10.1 s, 10.8 s | Not run; the command must be repeated |
