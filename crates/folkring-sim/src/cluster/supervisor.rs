@@ -234,6 +234,10 @@ impl Cluster {
     }
 
     fn end_process(&mut self, node_id: NodeId, kind: CrashKind) {
+        // A rebuild on a nearly full disk gives up the old files, and the replica is then like one with an empty disk.
+        if self.get_process_counter(node_id, "shard_file_sets_reclaimed") > 0 {
+            self.get_host(node_id).has_lost_synced_data = true;
+        }
         if let Some(process) = self.get_host(node_id).process.take() {
             trace!(self, "process: end {node_id} ({kind:?})");
             add_counters(&mut self.ended_counters, process.node.context.counters());
