@@ -3,7 +3,7 @@
 ## Problem
 
 The model gave scale 20 on 500 one-core servers 57 proxies, 16 stripes, 18 partitions and 22 storage groups, and a similar guess [had collapsed](wide-path-on-real-machines.md) at scale 7. Every consumer takes a part
-from every stripe, and every proxy asks every partition. So each count raised the others' packets, and with them the other counts. **Nothing on this page has run at scale 20 on real machines.**
+from every stripe, and every proxy asks every partition. So each count raised the others' packets, and with them the other counts. This page has the counting before any run. [The runs](scale-twenty-on-real-machines.md) followed.
 
 ## Counting
 
@@ -93,14 +93,3 @@ The write path has the same nodes as on 100 servers. At a tick of 5 ms, the lead
 | The list of gateways, which each client reads every 5 s | 4 KB | About 50 KB | We estimate 1.5 ms per reading at the client. A random gateway serves it. |
 
 Feed gateways keep no connection to a proxy open, and the health reports arrive merged. We found nothing that should raise the p99 by a fifth, but only real machines can show that.
-
-## Questions that only real machines can answer
-
-1. Does scale 20 hold a p99 of 250 ms and a feed lag of 400 ms on 500 one-core servers, and which role limits it?
-2. Do the write gateways need their stale filter at that scale? The layout omits it on the strength of a computation.
-3. Do more stripes bring scale 5 with 16 wants within 150 ms on 200 servers?
-4. Is the base load on the largest cluster that we can have within 1.2 times its p99 on 100 servers, and what is the highest scale there?
-
-We asked for 500 servers and 170 generators, but no cluster of more than 500 machines was available. So the first three use 340 servers and 160 generators with two cores. The fourth gets a cluster of its own, with the final code.
-
-5. After the first cluster: does the leader's queue prevent the elections? What is the highest scale of a one-core leader, and do sequencers with two cores carry scale 20?

@@ -2,7 +2,8 @@
 //!
 //! A leader that certified all of its input at once would send no heartbeat meanwhile. It would be replaced, and its successor
 //! would get the same batches and those of the election. With the queue here instead of in the sockets, its length also limits
-//! the credits at once, and a batch that has waited too long costs only a refusal. See `journal/scale-twenty.md`.
+//! the credits at once, and a batch that has waited too long costs only a refusal.
+//! See `journal/scale-twenty-on-real-machines.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
