@@ -112,16 +112,37 @@ impl Background {
         }
     }
 
-    /// Waits until a stream may send `byte_count` bytes that took `encoding_time`, which is `deadline` at the latest.
+    /// Waits for the budget of a step, and then for a round of the runtime without another stream's step.
     pub async fn pace_stream(&self, byte_count: usize, encoding_time: Duration, deadline: Instant) {
+        self.wait_for_stream_budget(byte_count, encoding_time, deadline).await;
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.step_requests.send(sender);
+        let _ = receiver.await;
+    }
+
+    /// Like [`Self::pace_stream`]. A frame that `is_forwarded` without encoding waits for no round, because a saturated runtime
+    /// has fewer rounds than its subscribers need frames, and they would never catch up.
+    pub async fn pace_frame(
+        &self,
+        byte_count: usize,
+        encoding_time: Duration,
+        deadline: Instant,
+        is_forwarded: bool,
+    ) {
+        if is_forwarded {
+            self.wait_for_stream_budget(byte_count, encoding_time, deadline).await
+        } else {
+            self.pace_stream(byte_count, encoding_time, deadline).await
+        }
+    }
+
+    /// Waits until a stream may send `byte_count` bytes that took `encoding_time`, which is `deadline` at the latest.
+    async fn wait_for_stream_budget(&self, byte_count: usize, encoding_time: Duration, deadline: Instant) {
         let cpu_time = (encoding_time + CPU_TIME_PER_BYTE * byte_count as u32) / self.runtime_thread_count;
         let end_time = self.stream_budget.charge_step(cpu_time, Some(deadline));
         if end_time > Instant::now() {
             sleep_until(end_time).await;
         }
-        let (sender, receiver) = oneshot::channel();
-        let _ = self.step_requests.send(sender);
-        let _ = receiver.await;
     }
 }
 
@@ -289,6 +310,7 @@ impl Service {
 mod tests {
     use folkring_book::MemberFill;
     use folkring_wire::batch::Position;
+    use futures::FutureExt;
 
     use super::*;
 
@@ -315,6 +337,19 @@ mod tests {
             (end_time - shared.origin).div_duration_f64(hour).round()
         };
         assert_eq!([(1, false), (8, false), (8, true)].map(compute_pause_hours), [320.0, 40.0, 10.0]);
+    }
+
+    #[tokio::test]
+    async fn only_a_frame_that_needs_encoding_waits_for_a_round() {
+        // The task that releases the steps never runs, as on a saturated runtime.
+        let (background, _release_steps) = Background::new(1);
+        let is_sent = |is_forwarded| {
+            background
+                .pace_frame(1_000, Duration::ZERO, Instant::now(), is_forwarded)
+                .now_or_never()
+                .is_some()
+        };
+        assert_eq!([true, false].map(is_sent), [true, false]);
     }
 
     #[test]

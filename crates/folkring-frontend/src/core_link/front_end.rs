@@ -57,6 +57,7 @@ pub fn create_link(metrics: Arc<Metrics>) -> (FrontEnd, CoreHandle, mpsc::Unboun
     let handle = CoreHandle {
         submissions,
         urgent_submissions,
+        unary_pacer: Default::default(),
         view: view.subscribe(),
         log_time: log_time.subscribe(),
         ticks: Arc::default(),

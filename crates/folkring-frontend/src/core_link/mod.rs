@@ -7,6 +7,7 @@
 mod front_end;
 mod log_clock;
 mod outboxes;
+mod unary_pacer;
 pub mod withdrawal;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::front_end::{FrontEnd, create_link};
 use self::log_clock::{LogTimeSample, extrapolate_time};
+use self::unary_pacer::UnaryPacer;
 use self::withdrawal::Withdrawal;
 use crate::error::{ApiError, ApiResult};
 use crate::fleets::Fleet;
@@ -73,6 +75,7 @@ pub struct CoreHandle {
     submissions: mpsc::UnboundedSender<Submission>,
     /// The core takes these first, so that they do not wait behind the writes of an overload.
     urgent_submissions: mpsc::UnboundedSender<Submission>,
+    unary_pacer: UnaryPacer,
     pub view: watch::Receiver<CoreView>,
     log_time: watch::Receiver<Option<LogTimeSample>>,
     pub ticks: Arc<TickSchedule>,
@@ -90,12 +93,15 @@ impl CoreHandle {
         fleet: Arc<Fleet>,
         Write { prepared, kind }: Write,
     ) -> (WriteResult, StageTimes) {
-        let channel = self.select_channel(WriteClass::from(&prepared.request.operation));
+        let (class, arrival_time) = (WriteClass::from(&prepared.request.operation), Instant::now());
+        if class != WriteClass::Cancel {
+            self.unary_pacer.wait_for_turn().await;
+        }
         let create_submission = |result| {
             let reply = Reply::Unary { fleet, result };
-            Submission::Write(prepared, PendingWrite { reply, kind, arrival_time: Instant::now() })
+            Submission::Write(prepared, PendingWrite { reply, kind, arrival_time })
         };
-        call_core(channel, create_submission)
+        call_core(self.select_channel(class), create_submission)
             .await
             .unwrap_or((WriteResult::Unknown(UnknownCause::Timeout), StageTimes::default()))
     }
@@ -173,11 +179,14 @@ impl From<ReadError> for ApiError {
 
 #[cfg(test)]
 mod tests {
+    use folkring_book::{MemberId, Operation, VersionCheck};
     use folkring_gateway::Gateway;
     use folkring_gateway::intake::MAX_SUBMISSIONS_PER_POLL;
+    use folkring_test_support::{prepare_proposal, prepare_write};
     use folkring_wire::Role;
     use futures::FutureExt;
 
+    use super::unary_pacer::WRITES_PER_ROUND;
     use super::*;
 
     #[test]
@@ -203,6 +212,30 @@ mod tests {
         front_end.drain_output(core, context);
         assert_eq!(list_pending_calls(), [""; 0]);
         assert!(reads.pop().unwrap().now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn flood_of_unary_writes_delays_neither_other_tasks_nor_cancels() {
+        const WRITE_COUNT: usize = 5_000;
+        let (_front_end, handle, _log_events) = create_link(Arc::new(crate::metrics::Metrics::new()));
+        let [(submissions, mut writes), (urgent_submissions, mut cancels)] =
+            [(); 2].map(|()| mpsc::unbounded_channel());
+        let handle = Arc::new(CoreHandle { submissions, urgent_submissions, ..handle });
+        let proposal = prepare_proposal("fleet", "a", 1, VersionCheck::Exact);
+        let cancel = prepare_write("trader", "b", Operation::CancelAll { member_id: MemberId(1) });
+        for prepared in std::iter::repeat_n(proposal, WRITE_COUNT).chain([cancel]) {
+            let kind = OperationKind::from(&prepared.request.operation);
+            let (handle, write) = (handle.clone(), Write { prepared, kind });
+            tokio::spawn(async move { handle.submit_write(Arc::default(), write).await });
+        }
+        assert!(cancels.recv().await.is_some());
+        let mut submitted_count = 0;
+        while submitted_count < WRITE_COUNT {
+            let round_count = std::iter::from_fn(|| writes.try_recv().ok()).count();
+            assert!(round_count <= 2 * WRITES_PER_ROUND, "{round_count} writes ran before this task");
+            submitted_count += round_count;
+            tokio::task::yield_now().await;
+        }
     }
 
     /// Unlike the calls above, the core cannot answer it without a sequencer.

@@ -43,6 +43,10 @@ pub(super) struct Subscription {
     shares_backlog: bool,
     /// The age of the last frame when it was read.
     lag: Duration,
+    /// Whether the subscriber takes the ring's frames as they are encoded there.
+    forwards_ring_frames: bool,
+    /// Whether the last frame was such a frame.
+    is_frame_forwarded: bool,
     /// While the subscriber is catching up: the time by which pacing must have let it become current.
     catch_up_deadline: Option<Instant>,
     heartbeat_count: u64,
@@ -71,6 +75,7 @@ impl Service {
             false,
         )
         .await?;
+        subscription.forwards_ring_frames = format == FeedFormat::COMPACT && filter.is_none();
         let reported_position = caller.fleet.track_feed_position(subscription.position);
         Ok(try_stream! {
             let _guards = guards;
@@ -117,6 +122,8 @@ impl Subscription {
             backlog: VecDeque::new(),
             shares_backlog,
             lag: Duration::ZERO,
+            forwards_ring_frames: false,
+            is_frame_forwarded: false,
             catch_up_deadline: None,
             heartbeat_count,
             max_disconnected_heartbeat_count,
@@ -144,7 +151,10 @@ impl Subscription {
         self.catch_up_deadline = Some(deadline);
         let (bytes, encoding_time) = measure_step(encode_frame);
         let frame_deadline = now + (deadline - now).saturating_sub(remaining_time).min(MAX_LIVE_LAG);
-        self.service.background.pace_stream(bytes.len(), encoding_time, frame_deadline).await;
+        self.service
+            .background
+            .pace_frame(bytes.len(), encoding_time, frame_deadline, self.is_frame_forwarded)
+            .await;
         bytes
     }
 
@@ -155,7 +165,7 @@ impl Subscription {
 
     /// Returns the previous position, and the next frame, which can start before it.
     pub async fn read_whole_frame(&mut self) -> ApiResult<(Revision, Arc<Frame>)> {
-        self.lag = Duration::ZERO;
+        (self.lag, self.is_frame_forwarded) = (Duration::ZERO, false);
         let frame = loop {
             if let Some(frame) = self.find_frame().await? {
                 break frame;
@@ -174,7 +184,7 @@ impl Subscription {
             let lookup = self.ring.borrow_and_update().find_frame_after(self.position);
             match lookup {
                 Lookup::Frame { frame, added_at } => {
-                    self.lag = added_at.elapsed();
+                    (self.lag, self.is_frame_forwarded) = (added_at.elapsed(), self.forwards_ring_frames);
                     return Ok(Some(frame));
                 }
                 Lookup::Current | Lookup::TooNew => return Ok(None),
