@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use folkring_book::{SLOT_COUNT, Slot};
-use folkring_topology::{TopologyError, TopologyOptions, assign_links, plan_cluster};
+use folkring_topology::{TopologyError, TopologyOptions, assign_links, estimate_capacity, plan_cluster};
 use folkring_wire::map::{Load, LogSource, Plan, WidePlan};
 use folkring_wire::{ClusterMap, NodeId, Role};
 
@@ -173,4 +173,19 @@ fn counts_grow_with_the_load_and_partitions_with_the_size_of_the_offers() {
         [count_parts(100, 1, 16), count_parts(100, 1, 128), count_parts(200, 5, 16)],
         [[0, 0], [0, 2], [3, 2]]
     );
+}
+
+#[test]
+fn smallest_sequencer_limits_the_estimated_capacity() {
+    let request_rates = [0, 4, 5].map(|large_machine_count| {
+        let options = TopologyOptions {
+            plan: Plan { load: Load::from_scale(20), ..Plan::default() },
+            core_counts: Vec::from_iter(
+                (0..340).map(|index| if index < large_machine_count { 2 } else { 1 }),
+            ),
+            ..Default::default()
+        };
+        estimate_capacity(&plan_cluster(vec![Default::default(); 340], &options).unwrap()).requests_per_s
+    });
+    assert_eq!(request_rates, [850_000, 850_000, 1_700_000]);
 }

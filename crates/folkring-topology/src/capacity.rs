@@ -7,8 +7,8 @@
 //! For example, clients exchange 48,000 packets/s with the write gateways during a burst at scale 1. One core handles
 //! 3,500, of which the ticks take 820, so 18 gateways are needed.
 
-use folkring_wire::ClusterMap;
 use folkring_wire::map::{Load, Plan, REPLICA_COUNT};
+use folkring_wire::{ClusterMap, Role};
 
 use crate::costs::{Costs, PEAK_FACTOR};
 use crate::width::plan_width;
@@ -24,6 +24,8 @@ const BYTES_PER_OFFER: f64 = 200.0;
 const BYTES_PER_WANT: f64 = 5.0;
 /// The cores that a node with one thread can use, because the kernel handles its packets on another.
 const SERIAL_CORE_COUNT: usize = 2;
+/// What each of those cores lets a leader carry with its bursts. See `journal/scale-twenty-on-real-machines.md`.
+const LEADER_SCALE_PER_CORE: u64 = 10;
 /// The cores that a gateway, or the replicas of a storage machine, can use.
 const PARALLEL_CORE_COUNT: usize = 4;
 /// The feed relays of one zone that subscribe to the stripes, if no zone relay is above them.
@@ -267,8 +269,13 @@ pub fn estimate_capacity(map: &ClusterMap) -> Load {
     let counts = RoleCounts::new(map);
     let model @ Model { plan, core_count, min_group_count, .. } = Model::new(map, counts.width);
     let offer_bytes = (min_group_count * core_count) as f64 * OFFER_BYTES_PER_CORE / PEAK_FACTOR;
+    // Any sequencer can become the leader, which no further machine relieves.
+    let core_counts = map.list_nodes(Role::Sequencer).map(|id| map.get_core_count(map.nodes[&id].machine_id));
+    let leader_load =
+        Load::from_scale(LEADER_SCALE_PER_CORE * core_counts.fold(SERIAL_CORE_COUNT, usize::min) as u64);
     Load {
-        requests_per_s: (plan.load.requests_per_s as f64 / counts.overcommit) as u64,
+        requests_per_s: ((plan.load.requests_per_s as f64 / counts.overcommit) as u64)
+            .min(leader_load.requests_per_s),
         open_offer_count: (offer_bytes / model.get_bytes_per_offer()) as u64,
         feed_count: (plan.load.feed_count as f64 / counts.overcommit) as u64,
     }
