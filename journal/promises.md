@@ -41,7 +41,7 @@ A model that wrote none of the product made this list from the brief and the man
 | 21 | The feed has every revision once, in order, equal for all, and resumes on any gateway. | guarantees, api | **H** `FeedGap`, `FeedFork`; **R** `feed_is_gapless`, `subscribers_agree`, only without the benchmark |
 | 22 | A member's stream has exactly that member's changes. | members | **R** `member_events_are_gapless`, `feed_matches_book` |
 | 23 | Receipts and the fill stream have no gap or duplicate, and name each leg's neighbours. | api, members | **R** `receipts_are_gapless`, `fill_stream_is_gapless`, `receipt_matches_book` |
-| 24 | Old revisions and feed positions last 60 s, except in a new log generation. | api | **R** `valid_read_is_served` |
+| 24 | Old revisions and feed positions last 60 s, except in a new log generation. | api | **R** `valid_read_is_served`, which found [an exception](bugs/early-expiry-at-a-rebuilt-replica.md) |
 | 25 | A paged download outlasts its revision; a filtered feed has every matching change; the encodings agree. | api, compact-encoding | **T** `api/reads`, `api/goods_filter`, `api/feed` |
 | 26 | An expired UUIDv7 never executes, and loops and text ids are remembered. | history | **B** `test_retention` |
 | 27 | Invalid or oversized input gets an error that names it, and changes nothing. | api | **B** `test_bad_input`; **T** `api/limits` |
@@ -76,7 +76,7 @@ Rows 36 to 42 mean that all rules above hold during the named faults, and that t
 | 44 | In overload cancels go first, and subjects take turns. | architecture | **T** `sim/overload`; `overload.toml` |
 | 45 | A full disk refuses everything but cancels. | history | **B** `test_operations` |
 | 46 | Archived history gives the same answers, and an outage of the archive loses nothing. | history | **R** with `--archive` and `interrupt_archive` |
-| 47 | A restore has every result up to its revision, reuses no revision, and keeps revocations and controls. | backup | **B** `test_operations`; **T** `cluster/backup`, `cluster/restore`. **None** restores a backup that was taken under this load and these faults. |
+| 47 | A restore has every result up to its revision, reuses no revision, and keeps revocations and controls. | backup | **R** with `--backup`, which repeats the audit on the restored cluster; **B** `test_operations`; **T** `cluster/restore` for revocations and controls |
 | 48 | Data of every earlier release opens whole. | upgrades, formats | `tools/check_upgrade.py`; **T** `cluster/stored_cluster` |
 | 49 | A first start happens once, and both load balancers carry every protocol. | deployment | **T** `cluster/hosts`; `tools/kubernetes_check`. **None** uses a container engine, a kubelet or systemd. |
 | 50 | Backups and the archive work on S3. | backup | **T** with MinIO. **None** uses Amazon S3. |

@@ -1,9 +1,15 @@
 """What the manual promises at the end of each retention."""
 
 import json
+import signal
 import time
+import unittest
 
-from ..requests import generate_uuid_v7
+from ..cluster import RECOVERY_TIMEOUT_S, list_nodes, send_signal, suspend_processes
+from ..faults import FaultInjector
+from ..record import Json, Record
+from ..requests import build_offer_read, generate_uuid_v7
+from ..transport import RecordingClient
 from .cluster_case import ClusterCase, build_post, build_proposal
 
 
@@ -28,3 +34,42 @@ class RetentionTest(ClusterCase):
         self.assertEqual(self.call_api(f"/v1/members/{offer['member_id']}/offers")["offers"], [offer])
         old_read = self.call_api(f"/v1/snapshot?revision={offer['version']}", None, 410)
         self.assert_fields(old_read, reason="REVISION_EXPIRED")
+
+
+def list_replicas(machines: list[Json]) -> list[Json]:
+    return [node for node in list_nodes(machines) if node["role"] == "shard"]
+
+
+class RebuiltReplicaTest(ClusterCase):
+    # The revision that the test reads must stay retained on a slow host too.
+    settings = ("revision_retention_ms=600000",)
+
+    def setUp(self) -> None:
+        injector = FaultInjector(self.cluster, Record([]), seed=1)
+        # An empty replica copies its peers only if the log lacks its start, as in a new log generation.
+        self.post_ring()
+        injector.inject_faults([], 0, ["lose_all_logs_and_power"])
+        self.offer = self.post_offer()
+        self.change_offer(self.offer, "edit", quantity=20)
+        self.machines = injector.machines = self.cluster.wait_until_healthy()
+        replicas = list_replicas(self.machines[:1])
+        injector.restart_nodes(replicas, lambda: injector.empty_directories(replicas))
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+        while not all(
+            node["counters"].get("shard_first_complete_revision", 0) > int(self.offer["version"])
+            for node in list_replicas(self.machines[:1])
+        ):
+            self.assertLess(time.monotonic(), deadline, "the replicas did not copy their peers")
+            self.machines = self.cluster.wait_until_healthy()
+
+    @unittest.expectedFailure
+    def test_known_issue_retained_revision_expires_while_only_a_rebuilt_replica_runs(self) -> None:
+        client = RecordingClient(self.target, Record([]), seed=1)
+        self.addCleanup(client.close_connections)
+        read = build_offer_read([int(self.offer["offer_id"])], int(self.offer["version"]))
+        with suspend_processes(self.machines):
+            send_signal(list_replicas(self.machines[1:]), signal.SIGKILL)
+            deadline = time.monotonic() + 30
+            while client.send_request(read, 30).http_status != 410 and time.monotonic() < deadline:
+                time.sleep(0.1)
+        self.assertNotEqual(client.record.exchanges[-1].http_status, 410)
