@@ -29,6 +29,9 @@ IDEAL_CLEARED_PER_S = 8400
 SMALL_BOOK_OFFER_COUNT = 600_000
 SCALE_1_OFFER_COUNT = 6_000_000
 OVERLOAD_SERVER_CORE_COUNT = 2
+# Each of the three gateways gets one thread for its connections, which the second scale overloads.
+HTTP_SERVER_CORE_COUNT = 9
+HTTP_SCALES = (0.5, 1.0, 2.0)
 IDLE_SAMPLE_COUNT = 200
 
 # Name: (scale, options). Options are split at spaces.
@@ -36,6 +39,7 @@ FULL_BOOK_CASES = {
     "scale-1": (1, ""),
     "shards-2": (1, "--shards 2"),
     "shards-1": (1, "--shards 1"),
+    "wants-64": (1, "--want-count 64"),
     "snapshot": (
         1,
         "--override pass.max_resync_s=10 "
@@ -193,13 +197,20 @@ class Runner:
         options = build_small_book_options(scale, SCALE_1_OFFER_COUNT)
         return format_report(self.run_bench(scale, f"--warmup-s 3 --duration-s 47 {options}"))
 
-    def run_on_restricted_servers(self, scale: float, options: str) -> Report:
+    def measure_burst(self, scale: int) -> str:
+        """Run the rates of `scale` for 6 s, of which one is a burst, with a tenth of its book."""
+        options = build_small_book_options(scale, SMALL_BOOK_OFFER_COUNT * scale)
+        options += " --warmup-s 4 --duration-s 6 --override bursts.0.start_s=2"
+        return format_report(self.run_bench(scale, options))
+
+    def run_on_restricted_servers(
+        self, scale: float, options: str, core_count: int = OVERLOAD_SERVER_CORE_COUNT
+    ) -> Report:
         """Confine the servers to a few cores, so that a generator on the others can overload them."""
         cores = sorted(os.sched_getaffinity(0))
-        with self.start_cluster("--shards 1", cores[:OVERLOAD_SERVER_CORE_COUNT]) as directory:
-            options += f" --directory {directory} --exclusive --feed-count 30"
-            options += f" --worker-count {len(cores) // 2} {build_small_book_options(scale)}"
-            os.sched_setaffinity(0, cores[OVERLOAD_SERVER_CORE_COUNT:])
+        with self.start_cluster("--shards 1", cores[:core_count]) as directory:
+            options += f" --directory {directory} --exclusive {build_small_book_options(scale)}"
+            os.sched_setaffinity(0, cores[core_count:])
             try:
                 return self.run_bench(scale, options)
             finally:
@@ -208,10 +219,11 @@ class Runner:
     def measure_overload(self) -> str:
         """Bisect for the highest scale that meets every criterion, then offer 5 times that for 10 s."""
         passing_scale, failing_scale = 0.25, 4.0
+        generator_options = f"--feed-count 30 --worker-count {len(os.sched_getaffinity(0)) // 2}"
         probes = []
         for _ in range(4):
             scale = round(math.sqrt(passing_scale * failing_scale), 2)
-            report = self.run_on_restricted_servers(scale, "--warmup-s 3 --duration-s 5")
+            report = self.run_on_restricted_servers(scale, f"{generator_options} --warmup-s 3 --duration-s 5")
             is_passing = all(criterion["passed"] for criterion in report["criteria"])
             passing_scale, failing_scale = (scale, failing_scale) if is_passing else (passing_scale, scale)
             latency = format_number(report["measured"]["cleared_p99_ms"])
@@ -220,13 +232,23 @@ class Runner:
             "start_s=6,period_s=0,duration_ms=10000,trader_multiplier=5,proposal_multiplier=5,"
             "fleet_class='all',overload=true"
         )
-        options = f"--warmup-s 4 --duration-s 27 --override bursts=[{{{burst}}}]"
+        options = f"{generator_options} --warmup-s 4 --duration-s 27 --override bursts=[{{{burst}}}]"
         options += (
             " --override pass.min_overload_goodput_ratio=0.8 --override pass.overload_cancel_p99_ms=250"
         )
         options += " --override pass.max_overload_recovery_ms=5000"
         report = self.run_on_restricted_servers(passing_scale, options)
         return f"({', '.join(probes)}) 5 x scale {passing_scale}: {format_report(report)}"
+
+    def measure_http_overload(self) -> str:
+        lines = []
+        for scale in HTTP_SCALES:
+            # Each worker opens up to 1,536 connections, and all need to fit in a limit of 20,000 descriptors.
+            options = "--http --worker-count 10 --warmup-s 3 --duration-s 5"
+            report = self.run_on_restricted_servers(scale, options, HTTP_SERVER_CORE_COUNT)
+            refused_share = format_number(report["measured"]["max_refused_share"])
+            lines.append(f"scale {scale}: refused={refused_share} {format_report(report)}")
+        return "\n".join(lines)
 
     def measure_complete_workload(self, name: str) -> str:
         workload, scale = COMPLETE_CASES[name]
@@ -308,7 +330,9 @@ def main() -> None:
         **{name: partial(Runner.measure_small_book, name=name) for name in SMALL_BOOK_CASES},
         **{name: partial(Runner.measure_complete_workload, name=name) for name in COMPLETE_CASES},
         **{f"rates-{scale}": partial(Runner.measure_rates, scale=scale) for scale in range(2, 11)},
+        **{f"burst-{scale}": partial(Runner.measure_burst, scale=scale) for scale in range(2, 11)},
         "overload": Runner.measure_overload,
+        "http-overload": Runner.measure_http_overload,
         "idle": Runner.measure_idle_request,
     }
     parser = argparse.ArgumentParser(description=__doc__)
