@@ -2,7 +2,7 @@
 
 Each entry records one decision: the problem, the options with their measurements, the choice, and the wrong guesses. An entry describes the
 code of its time, and the [manual](../README.md#manual) describes the present. The first working version is commit `44807c0`, and release 0.1.0
-is commit `40315b4`. Begin with [commit-design](commit-design.md).
+is commit `40315b4`. Begin with [commit-design](commit-design.md). A section named "The rules in detail" has the timers, thresholds and rare branches that the manual omits.
 
 ## The write path
 
@@ -58,6 +58,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [refusals-after-a-takeover](refusals-after-a-takeover.md) | The leases' floor was below the peak load, so stalls cut the throughput. |
 | [faults-under-load](faults-under-load.md) | Why a returning failure domain caused gaps and refusals, and how catch-up is paced |
 | [wide-scenarios](wide-scenarios.md) | The simulator's scenarios that failed on wide layouts, and why |
+| [waits-instead-of-refusals](waits-instead-of-refusals.md) | Why a lost cache, a dead carrier and the start of a load caused refusals, and how long a proposal waits |
 
 ## Failures and recovery
 
@@ -96,6 +97,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [upgrade](upgrade.md) | Restart all machines together for the upgrade from 0.1.0, and keep its client commands working. |
 | [packed-wants](packed-wants.md) | Why wide offers took twice their size, and their encoding in three bit-packed columns |
 | [replica-cpu](replica-cpu.md) | A replica's CPU time by change, what keeps it from halving, and a workload in which 95% of the proposals clear |
+| [format-history](format-history.md) | The fields of each file, and the storage format that added them |
 
 ## Operating a cluster
 
@@ -115,6 +117,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [load-balancers](load-balancers.md) | One public endpoint counts as four gateways, and what nginx did to write streams |
 | [declared-first-start](declared-first-start.md) | A first start that may stay in a manifest, and Kubernetes without an engine |
 | [restored-credentials](restored-credentials.md) | Keep the tokens and the authority in a restore, without trusting the old machines. |
+| [suspension-cancel](suspension-cancel.md) | The cluster completes a suspension, and a resume ends its cancel. |
 
 ## API and clients
 
@@ -170,6 +173,9 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [scale-ten](scale-ten.md) | Where the time goes at scale 10 on 200 servers. A shorter tick pays only with fewer packets. |
 | [scale-twenty](scale-twenty.md) | Each job's packets at scale 20, two collectors per zone, and why the leader will be the limit |
 | [http-load](http-load.md) | The load over HTTP measured its generator, and feeds no longer delay writes. |
+| [one-machine-capacity](one-machine-capacity.md) | What limits 32 cores, where their time goes, and each target of capacity with what stands in its way |
+| [fault-targets](fault-targets.md) | Each target for the cost of a dead or slow machine, with its measurement and what stands in the way |
+| [scale-twenty-on-real-machines](scale-twenty-on-real-machines.md) | A saturated leader queues its batches instead of being replaced, and scale 20 needs sequencers with two cores. |
 
 ## Checks and reviews
 
@@ -186,7 +192,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [unstable-tests](unstable-tests.md) | Find tests that depend on timing by running them alone and under stalls, instead of retrying them. |
 | [crate-split](crate-split.md) | Give each role a crate that imports no other role, at a cost of 2% of the CPU time without link-time optimization. |
 | [structure-review](structure-review.md) | The duplicated logic was too short for a duplicate search, and only reading found it. |
-| [manual-review](manual-review.md) | Define each term at its first use, and give each mechanism's reason before its rules. |
+| [manual-review](manual-review.md) | Define each term at its first use, teach the rule before its cases, and keep the timers and rare branches in the journal. |
 | [check-of-keys-and-import](check-of-keys-and-import.md) | A model's check of keys, the import and the compact feed on real processes, with six finds. |
 | [check-of-takeover-and-recovery](check-of-takeover-and-recovery.md) | A model's check of takeovers, lost machines and jumps of the clocks on real processes, and of the changed fault tests. |
 | [check-of-the-wide-path](check-of-the-wide-path.md) | A model's check of the wide path on real processes, the proof of the rule for deleting bodies, and one outage. |
@@ -194,6 +200,13 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md).
 | [check-of-the-solver-tools](check-of-the-solver-tools.md) | A model's check of the optimizer, arrays, recordings and conduct, with a solver written from the manual. |
 | [check-of-frames-and-wants](check-of-frames-and-wants.md) | A model's check of frame relays, packed wants, paged downloads and the changed tests |
 | [check-of-upgrades-and-deployment](check-of-upgrades-and-deployment.md) | A model as an operator with only the manual found no lost write, two misleading statuses and a slow key exchange. |
+| [promises](promises.md) | Each promise of release 0.3.0, with its source and the check that covers it |
+| [check-of-release-0.3](check-of-release-0.3.md) | The promise check at 25,000 requests/s, with upgrades and lost logs, locally and on real machines |
+| [seeds-of-release-0.3](seeds-of-release-0.3.md) | The random seeds before the release, their failures, upgrades during faults, and a review of the fixed-seeds test |
+| [compatibility-of-0.3](compatibility-of-0.3.md) | Each release opens its own copy of an old cluster's files, and the old release's tests run against the new binary. |
+| [user-manual](user-manual.md) | The pages for users start with an example and teach rules; the details that left them are here. |
+| [back-end-trial](back-end-trial.md) | A back end from the manual alone: an import continues after a control refuses one member. |
+| [check-of-guards](check-of-guards.md) | Fixes and guards whose tests nobody had seen failing |
 
 ## Bugs
 

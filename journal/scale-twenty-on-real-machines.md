@@ -99,6 +99,15 @@ about 370 ns per candidate there, where the certifier's benchmark takes 170. A s
 We did not try a tick above 25 ms, which by the cost model saves 8% of the core at 40 ms. That would not cover a burst. The remedies are a second core on five machines, or partitioned certification, which we did not build.
 We also did not run scale 20 with the stale filter or with faults.
 
-## A lost experiment
+## Stripes for 16 wants
 
-The comparison of three and six stripes with 16 wants followed on the first cluster. It had not produced a report after 200 s, and we returned the cluster without having read its logs.
+Scale 5 with 16 wants [had missed](scale-ten.md#the-fourth-cluster) its target of 150 ms with three busy stripes. Our first comparison was lost, because we returned the cluster before the slow loading of that book had ended.
+These two runs of 48 s followed each other on 200 other servers, with 55 generators and the build `a2d0af1d`.
+
+| Stripes | p50 | p99; of all requests | Feed lag p99 | Clear efficiency | Tick | Log servers busy | Largest machine |
+|---|---|---|---|---|---|---|---|
+| Six | 42 | 140; 143 | 148 | 0.999 | 9 | 46% | 1.6 GiB |
+| Three, the default | 45 | **148**; 149 | 162 | 0.999 | 11 | 56% | 1.6 GiB |
+
+**Our guess was wrong.** Twice the stripes gain 5%, which is within the noise of one pair, because the tick shortens until another role is as busy. That role is the write gateway, at about 60% in both runs. The default stays.
+It meets the target here by 2 ms and had missed it by 35, so the hosts decide more than the layout.

@@ -23,6 +23,11 @@ The [journal](../README.md) has the design decisions.
 | [first-start-with-fast-clocks](first-start-with-fast-clocks.md) | The simulator expected a time jump at a cluster's first start |
 | [rebuild-beyond-the-simulator-timeout](rebuild-beyond-the-simulator-timeout.md) | A rebuild took longer than the simulator waits |
 | [endless-backlog](endless-backlog.md) | A proxy's backlog never ended when the path had become longer |
+| [history-counted-twice](history-counted-twice.md) | A replica with a damaged log counted history twice |
+| [needless-time-jumps](needless-time-jumps.md) | A briefly slow clock, or a small correction, left a jump that refused writes |
+| [refill-after-a-deposed-leader](refill-after-a-deposed-leader.md) | A log server waited for entries that never committed |
+| [early-expiry-at-a-rebuilt-replica](early-expiry-at-a-rebuilt-replica.md) | Open: a gateway reports one replica's expired revision while the other two are down. |
+| [undecodable-batches](undecodable-batches.md) | Submissions and responses are dropped; why the other batches still stop their recipient |
 
 ## Release 0.2.0
 
