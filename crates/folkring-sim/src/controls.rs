@@ -1,6 +1,6 @@
 //! An operator who sets one random control at a time and lifts it later. The checker verifies each period.
 
-use folkring_book::MemberId;
+use folkring_book::{MemberId, WriteRequest, WriteResult};
 use folkring_checker::event::{Attempt, Control, Event, Operation, Outcome, RequestKey, Restriction};
 use folkring_gateway::ReadRequest;
 use folkring_wire::admin::AdminCommand;
@@ -8,12 +8,14 @@ use folkring_wire::map::{ControlChange, ControlCommand};
 use rand::RngExt;
 
 use crate::workload::MEMBER_COUNT;
-use crate::{Microseconds, SECOND, Simulation, trace};
+use crate::{Microseconds, RequestIndex, SECOND, Simulation, trace};
 
 enum Step {
     Set(Command),
     /// The second half of a suspension, which the front end sends.
     CancelOffers(Command),
+    /// What a front end of the first build sends instead.
+    CancelAll(WriteRequest, RequestIndex),
     Wait {
         acknowledged_at: Microseconds,
     },
@@ -108,6 +110,11 @@ impl Simulation {
                 }
             }
             Step::CancelOffers(_) => period.step = self.start_waiting(),
+            Step::CancelAll(request, request_index) => match self.clients.get_result(*request_index) {
+                Some(WriteResult::Committed(_)) => period.step = self.start_waiting(),
+                Some(_) => *request_index = self.submit_write(request, None),
+                None => {}
+            },
             &mut Step::Wait { acknowledged_at } if now >= acknowledged_at + period.duration => {
                 self.clients.events.extend(period.control.map(|control| {
                     let acknowledged_at_us = acknowledged_at;
@@ -127,23 +134,25 @@ impl Simulation {
         self.control_period = Some(period);
     }
 
-    /// Under cluster version 1 the front end cancels each offer by its id, which the workload covers.
+    /// Under cluster version 1, a front end of this build cancels each offer by its id, which the workload covers.
     fn start_cancel(&mut self, period: &ControlPeriod, member_id: MemberId) -> Step {
-        if let Some(since) = self.cluster.map.cluster_version().since() {
-            let request = ReadRequest::CancelSuspendedOffers(since, member_id);
-            let mut command = Command { request, read_ids: Vec::new(), retry_time: 0 };
-            match period.cancel_timing {
-                CancelTiming::Prompt => return Step::CancelOffers(command),
-                CancelTiming::Late => {
-                    return Step::CancelOffers(Command {
-                        retry_time: self.cluster.now + 2 * SECOND,
-                        ..command
-                    });
-                }
-                CancelTiming::DuringResume => self.repeat_command(&mut command),
+        let Some(since) = self.cluster.map.cluster_version().since() else {
+            let request = self.workload.create_request(folkring_book::Operation::CancelAll { member_id });
+            let request_index = self.submit_write(&request, None);
+            return Step::CancelAll(request, request_index);
+        };
+        let request = ReadRequest::CancelSuspendedOffers(since, member_id);
+        let mut command = Command { request, read_ids: Vec::new(), retry_time: 0 };
+        match period.cancel_timing {
+            CancelTiming::Prompt => Step::CancelOffers(command),
+            CancelTiming::Late => {
+                Step::CancelOffers(Command { retry_time: self.cluster.now + 2 * SECOND, ..command })
+            }
+            CancelTiming::DuringResume => {
+                self.repeat_command(&mut command);
+                Step::Lift(self.create_command(period.lifting_change.clone()))
             }
         }
-        Step::Lift(self.create_command(period.lifting_change.clone()))
     }
 
     /// Lets the checker accept cancels of the member's offers from `started_at` until now, when its resume is acknowledged.

@@ -114,13 +114,11 @@ impl Cluster {
             return;
         }
         // The replica may have deleted what a recovery has dropped, which the reference log does not know yet.
-        if self.log.is_in_later_generation(end.index) {
-            return;
-        }
+        let kept_revision = self.log.find_kept_revision(shard_id, end.index);
+        let last_revision = kept_revision.into_iter().fold(host.reported_revision, Ord::min);
         let was_always_owned =
             |&slot| self.map_history.iter().all(|map| map.get_slot_owner(slot) == shard_id);
-        let reported =
-            self.log.transactions.iter().take_while(|logged| logged.revision <= host.reported_revision);
+        let reported = self.log.transactions.iter().take_while(|logged| logged.revision <= last_revision);
         let lost = reported
             .skip_while(|logged| logged.revision <= end.revision)
             .find(|transaction| transaction.slots.iter().any(was_always_owned));

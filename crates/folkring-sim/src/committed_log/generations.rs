@@ -126,9 +126,13 @@ impl CommittedLog {
         self.apply_pending(now);
     }
 
-    /// Whether `index` is in a generation that this log has not entered yet.
-    pub(crate) fn is_in_later_generation(&self, index: u64) -> bool {
-        LogGeneration::from_index(index) > self.generations.current
+    /// The last revision that the shard has kept through each recovery up to the generation of `index`.
+    /// It is `None` if this log has entered that generation, because it then lacks the dropped transactions itself.
+    pub(crate) fn find_kept_revision(&self, shard_id: ShardId, index: u64) -> Option<Revision> {
+        let generations = self.generations.later.range(..=LogGeneration::from_index(index));
+        let last_index = generations.filter_map(|(_, later)| later.shard_indexes.get(&shard_id)).min()?;
+        let last = self.positions.range(..=last_index).next_back();
+        Some(last.map_or(Revision(0), |(_, position)| position.revision))
     }
 
     pub fn dropped_revisions(&self) -> &BTreeSet<Revision> {
