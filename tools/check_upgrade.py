@@ -210,6 +210,7 @@ def check_upgrade(old: LocalCluster, new: LocalCluster, offer_count: int) -> Non
     expected_files = read_machine_files(new.directory)
     old.options = ()
     if is_release_0_1_0:
+        expect_failure(old, "describes a cluster of several hosts", "cluster", "start")
         expect_failure(old, "is not in the cluster map", "machine", "--machine-id=0")
     else:
         expect_failure(old, "which this release does not support", "cluster", "start")
