@@ -26,7 +26,7 @@ The [journal](../README.md) has the design decisions.
 | [history-counted-twice](history-counted-twice.md) | A replica with a damaged log counted history twice |
 | [needless-time-jumps](needless-time-jumps.md) | A briefly slow clock, or a small correction, left a jump that refused writes |
 | [refill-after-a-deposed-leader](refill-after-a-deposed-leader.md) | A log server waited for entries that never committed |
-| [early-expiry-at-a-rebuilt-replica](early-expiry-at-a-rebuilt-replica.md) | Open: a gateway reports one replica's expired revision while the other two are down. |
+| [early-expiry-at-a-rebuilt-replica](early-expiry-at-a-rebuilt-replica.md) | A gateway reported one replica's expired revision while the other two were down |
 | [undecodable-batches](undecodable-batches.md) | Submissions and responses are dropped; why the other batches still stop their recipient |
 
 ## Release 0.2.0

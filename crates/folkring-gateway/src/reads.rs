@@ -4,11 +4,12 @@
 //! A read at such a revision still asks the leader for the revocation version, because a gateway that is cut off cannot
 //! tell whether its caller's token was revoked.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use folkring_book::{KeyHash, RequestKey, Revision, WriteResult};
 use folkring_role::Context;
 use folkring_role::lease::REVOCATION_DELAY;
+use folkring_wire::map::REPLICA_COUNT;
 use folkring_wire::query::{ShardQuery, ShardReply};
 use folkring_wire::stream::FetchReply;
 use folkring_wire::task::{Response, Task};
@@ -27,6 +28,18 @@ struct Read {
     response: Option<ReadResponse>,
     /// One node's final answer, which stands if no other node gives a better one.
     fallback: Option<ReadResult>,
+    /// The replicas that no longer have the read's revision.
+    expired_replicas: BTreeSet<NodeId>,
+}
+
+impl Read {
+    /// Returns whether a majority of `replica`'s shard lacks the revision. One replica that was just rebuilt has no older ones.
+    fn record_expiry(&mut self, context: &Context, replica: NodeId) -> bool {
+        self.expired_replicas.insert(replica);
+        let get_role = |node_id| context.map().nodes.get(node_id).map(|spec| spec.role);
+        let peers = self.expired_replicas.iter().filter(|&other| get_role(other) == get_role(&replica));
+        peers.count() > REPLICA_COUNT / 2
+    }
 }
 
 #[derive(Default)]
@@ -99,8 +112,17 @@ impl Reads {
         }
         self.last_read_id += 1;
         let deadline = context.now + context.settings.request_timeout();
-        self.reads
-            .insert(self.last_read_id, Read { ticket, request, deadline, response: None, fallback: None });
+        self.reads.insert(
+            self.last_read_id,
+            Read {
+                ticket,
+                request,
+                deadline,
+                response: None,
+                fallback: None,
+                expired_replicas: BTreeSet::new(),
+            },
+        );
         Some(self.last_read_id)
     }
 
@@ -203,7 +225,7 @@ impl Reads {
                 Some(Err(ReadError::ArchiveUnavailable(reason)))
             }
             Message::QueryReply { reply: ShardReply::RevisionExpired { oldest_revision }, .. } => {
-                build_expired(oldest_revision)
+                build_expired(oldest_revision).filter(|_| read.record_expiry(context, from))
             }
             Message::QueryReply {
                 reply: ShardReply::Restored { restored_revision, next_position }, ..

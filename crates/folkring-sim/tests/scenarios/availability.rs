@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use folkring_book::{MemberId, OfferTerms, Operation, Proposal, Refusal, WriteResult};
+use folkring_gateway::ReadError;
 use folkring_sim::{MILLISECOND, MessageFate, SECOND, SimulationConfig, Workload};
 use folkring_wire::stream::PublisherMessage;
 use folkring_wire::{Message, Role};
@@ -99,4 +100,27 @@ fn gateway_that_reaches_no_proxy_is_not_ready_and_gives_up_its_writes() {
     assert!(fixture.cluster.get_status(gateway).unwrap().is_healthy);
     expect_commit(fixture.execute_proposal(Some(gateway)));
     fixture.recover_and_verify();
+}
+
+/// A single replica may have been rebuilt, so that it lacks a revision which the others retain.
+#[test]
+fn revision_expires_only_if_a_majority_of_the_replicas_lacks_it() {
+    let results = [1, 2].map(|paused_count| {
+        let mut config = SimulationConfig::new(0, 3, 1);
+        config.settings.revision_retention_ms = 1_000;
+        let mut fixture = Fixture::new(config);
+        let read = fixture.build_read(Some(fixture.cluster.log.get_last_revision()));
+        for _ in 0..3 {
+            fixture.post_offers(1);
+            fixture.run_for(2 * SECOND);
+        }
+        for replica in fixture.get_replicas().into_iter().take(paused_count) {
+            fixture.cluster.set_paused(replica, true);
+        }
+        fixture.execute_read(read, None).err()
+    });
+    assert!(
+        matches!(results, [Some(ReadError::RevisionExpired { .. }), Some(ReadError::Unavailable)]),
+        "{results:?}"
+    );
 }
