@@ -207,6 +207,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md). A section nam
 | [user-manual](user-manual.md) | The pages for users start with an example and teach rules; the details that left them are here. |
 | [back-end-trial](back-end-trial.md) | A back end from the manual alone: an import continues after a control refuses one member. |
 | [check-of-guards](check-of-guards.md) | Fixes and guards whose tests nobody had seen failing |
+| [review-of-release-0.3](review-of-release-0.3.md) | A review of the server changes since the first build, of each changed test, and of the known issues |
 
 ## Bugs
 

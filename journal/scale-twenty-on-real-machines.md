@@ -111,3 +111,9 @@ These two runs of 48 s followed each other on 200 other servers, with 55 generat
 
 **Our guess was wrong.** Twice the stripes gain 5%, which is within the noise of one pair, because the tick shortens until another role is as busy. That role is the write gateway, at about 60% in both runs. The default stays.
 It meets the target here by 2 ms and had missed it by 35, so the hosts decide more than the layout.
+
+## Questions for the release's cluster
+
+5. With the final code, is the base load on 410 servers within 1.2 times its p99 on 100 of them? The other 90 of the 500 machines are generators.
+6. Does scale 10 on 200 still meet its target, and do the losses of the leader, a log server and a cache still cause refusals?
+7. What do 100 servers carry within 125 ms, and what does `fault-matrix.toml` cost there?
