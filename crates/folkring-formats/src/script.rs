@@ -147,9 +147,12 @@ impl Script {
 
     fn scan_table(&mut self, table: ScanTable) -> (Revision, Vec<ScanItems>) {
         let (mut scan, mut pages) = (Scan::new(table, 10_000), Vec::new());
+        // A submission begins with the gateway's count of tasks, so the golden bytes need one that has executed no write.
+        let gateway = self.simulation.cluster.map.list_write_gateways()[1];
         loop {
             let Simulation { clients, cluster, .. } = &mut self.simulation;
-            let read_id = clients.submit_read(cluster, ReadRequest::Scan { scan, revision: None }, None);
+            let read_id =
+                clients.submit_read(cluster, ReadRequest::Scan { scan, revision: None }, Some(gateway));
             self.run_for(STEP_DURATION_MS);
             let result = self.simulation.clients.get_read_result(read_id).cloned();
             let Some(Ok(ReadResponse::Scan { revision, items, next_cursor })) = result else {
