@@ -3,7 +3,6 @@
 import json
 import signal
 import time
-import unittest
 
 from ..cluster import RECOVERY_TIMEOUT_S, list_nodes, send_signal, suspend_processes
 from ..faults import FaultInjector
@@ -62,14 +61,12 @@ class RebuiltReplicaTest(ClusterCase):
             self.assertLess(time.monotonic(), deadline, "the replicas did not copy their peers")
             self.machines = self.cluster.wait_until_healthy()
 
-    @unittest.expectedFailure
-    def test_known_issue_retained_revision_expires_while_only_a_rebuilt_replica_runs(self) -> None:
+    def test_retained_revision_does_not_expire_while_only_a_rebuilt_replica_runs(self) -> None:
         client = RecordingClient(self.target, Record([]), seed=1)
         self.addCleanup(client.close_connections)
         read = build_offer_read([int(self.offer["offer_id"])], int(self.offer["version"]))
         with suspend_processes(self.machines):
             send_signal(list_replicas(self.machines[1:]), signal.SIGKILL)
-            deadline = time.monotonic() + 30
-            while client.send_request(read, 30).http_status != 410 and time.monotonic() < deadline:
-                time.sleep(0.1)
-        self.assertNotEqual(client.record.exchanges[-1].http_status, 410)
+            self.assertEqual(client.send_request(read, 60).http_status, 503)
+        result = client.retry_until_final(read, time.monotonic() + RECOVERY_TIMEOUT_S)
+        self.assertEqual(result.response.get("offers"), [self.offer], result)
