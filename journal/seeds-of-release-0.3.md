@@ -20,7 +20,7 @@ They used the `simulation` profile with thin link-time optimization, which keeps
 | 200000942 | `EXPIRY_UNCONFIRMED` after the faults | [A small jump outlasted its correction](bugs/needless-time-jumps.md#a-small-jump-outlasted-its-correction). Fixed. |
 | 201009627 | The same | [A start with a slow clock](bugs/needless-time-jumps.md#one-clock-was-briefly-behind-during-downtime). **Open**, with an expected-failure test. |
 | 151000345, from an earlier run at `63c583f4` | The same | The simulator. All sequencers had started with slow clocks, so the jump was right, and the check allows that refusal. But it read the result of the last attempt, and an earlier hedged attempt had ended the write. It now reads the failure that made the client give up. |
-| 200001816 | A replica lost a transaction that it had reported | The simulator. The replica had entered a recovered log, which had dropped that unacknowledged transaction, and restarted before the reference log had followed. The check now skips such a start. The final checks still require every acknowledged write. |
+| 200001816 | A replica lost a transaction that it had reported | The simulator. The replica had entered a recovered log, which had dropped that unacknowledged transaction, and restarted before the reference log had followed. The check now requires only [what the recovery kept](review-of-release-0.3.md#changed-tests) of such a start. The final checks still require every acknowledged write. |
 | 201001313, 201004091, 201010305 | A put reopened a cancelled key | The simulator. A cancel had guessed a future offer id, and its rejection was logged after the offer's post. The model took that entry for a late cancel. |
 
 Each seed with a fixed cause passes with the fix, on code that replays it identically up to the affected step. Seed 151000345 had been taken for the known issue of seed 910117, because the message is the same.
