@@ -6,7 +6,7 @@ No old client library had run against a new cluster, and no check had used old c
 
 ## Method
 
-`scripts/check-compatibility NEW DIRECTORY` runs everything below. It takes 13 minutes on a busy machine with the old binaries at hand, so it is not part of CI.
+`scripts/check-compatibility NEW DIRECTORY` runs everything below. It takes 7 to 13 minutes on a busy machine with the old binaries at hand, so it is not part of CI.
 
 | Option for an oracle | Judgement |
 |---|---|
@@ -26,7 +26,7 @@ The old Python tests run with the old package and with the new one.
 
 ## Results
 
-The whole script passed against a release build of `b08eca48`.
+The whole script passed against release builds of `b08eca48`, and of `b5c5b670`, which has the release's server code. The figures cover both runs.
 
 | Old release | Clean stop, power loss | The same with a history archive | Five hosts with TLS | Old files and commands |
 |---|---|---|---|---|
@@ -34,8 +34,8 @@ The whole script passed against a release build of `b08eca48`.
 | 0.2.0 | Equal | Equal | Passed | Passed |
 | `af3ef0f` | Equal | Equal | Passed | Passed |
 
-Each of the ten cases had about 125,000 offers, 14,000 to 25,000 fills and 150 to 320 repeated writes. After every power loss, both releases reached the same revision.
-A local `cluster restart` across the upgrade paused writes for 0.3 to 0.8 s, with 30,000 offers and 10,000 loops.
+Each of the ten cases had about 125,000 offers, 13,000 to 25,000 fills and 150 to 390 repeated writes. After every power loss, both releases reached the same revision.
+A local `cluster restart` across the upgrade paused writes for 0.2 to 0.8 s, with 30,000 offers and 10,000 loops.
 
 | Tests of `af3ef0f` | Passed |
 |---|---|
@@ -59,6 +59,11 @@ No data was lost, and no server code had to change. Two differences were missing
    first. `EXPIRY_UNCONFIRMED` is not a choice, but needs a jump of the clocks or an hour of downtime.
 
 Two more old tests fail for reasons that no program sees: one compares the text of an error, and one fills the feed's ring with equal wants, which now compress.
+
+## The packages
+
+`scripts/check-install` failed at first, because `scripts/release` had begun to call `cut`, which the check's minimal `PATH` lacks. CI does not run that check. Without `cut` it passed
+on `12652a21`: the demo ran from a new clone, and the archive, `cargo install` and the wheel each cleared a loop. It ran without `--with-tests`.
 
 ## Mistakes of the check
 
