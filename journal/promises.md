@@ -41,7 +41,7 @@ A model that wrote none of the product made this list from the brief and the man
 | 21 | The feed has every revision once, in order, equal for all, and resumes on any gateway. | guarantees, api | **H** `FeedGap`, `FeedFork`; **R** `feed_is_gapless`, `subscribers_agree`, only without the benchmark |
 | 22 | A member's stream has exactly that member's changes. | members | **R** `member_events_are_gapless`, `feed_matches_book` |
 | 23 | Receipts and the fill stream have no gap or duplicate, and name each leg's neighbours. | api, members | **R** `receipts_are_gapless`, `fill_stream_is_gapless`, `receipt_matches_book` |
-| 24 | Old revisions and feed positions last 60 s, except in a new log generation. | api | **R** `valid_read_is_served`, which found [an exception](bugs/early-expiry-at-a-rebuilt-replica.md) |
+| 24 | Old revisions and feed positions last 60 s, except in a new log generation. | api | **R** `valid_read_is_served`, which found [a bug](bugs/early-expiry-at-a-rebuilt-replica.md); **B** `test_retention` |
 | 25 | A paged download outlasts its revision; a filtered feed has every matching change; the encodings agree. | api, compact-encoding | **T** `api/reads`, `api/goods_filter`, `api/feed` |
 | 26 | An expired UUIDv7 never executes, and loops and text ids are remembered. | history | **B** `test_retention` |
 | 27 | Invalid or oversized input gets an error that names it, and changes nothing. | api | **B** `test_bad_input`; **T** `api/limits` |
