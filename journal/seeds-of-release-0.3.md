@@ -10,6 +10,20 @@ They used the `simulation` profile with thin link-time optimization, which keeps
 | `63c583f4` | 200,000,000 | 2,200 | 2,200 | None | 3 |
 | `63c583f4`, with the default layouts | 200,100,000 | About 500 | About 500 | None | 0 |
 | `842334dd` with the clock fixes, the upgrades below and two corrected checks | 201,000,000 | 5,700 | 5,650 | A third, with equal formats | 6 |
+| `850fd0ce` | 202,000,000 | 1,450 | 1,400 | A third | 0 |
+| `e5231187` | 203,000,000 | 3,400 | 3,350 | A third | 0 |
+| The same, with only disk faults, crashes, slot moves and bulk expiries | 204,000,000 | 1,600 | 1,550 | A third | 1 |
+| The same, with only lost logs, empty disks and operators' commands | 205,000,000 | 1,050 | 1,000 | All | 0 |
+| The same, with only clock faults, crashes, slow machines and bulk expiries | 206,000,000 | 1,150 | 1,100 | A third | 0 |
+| The same, with only bandwidth limits, partitions and operators' commands | 207,000,000 | 1,100 | 1,100 | A third | 0 |
+| `382cc5bb` | 208,000,000 | 2,150 | 2,150 | A third | 0 |
+| The same, with only slow or unreliable machines and operators' commands | 209,000,000 | 700 | 650 | A third | 0 |
+| The same, with only lost logs, damaged disks, crashes, archive outages and operators' commands | 210,000,000 | 500 | 500 | All | 0 |
+| `b71d4986` | 212,000,000 | 7,400 | 7,400 | A third | 0 |
+| **`b5c5b670`, the server's code at the freeze** | 213,000,000 | **10,000** | **10,000** | A third | **0** |
+
+That is 77,450 seeds, of which 10 failed. Each seed draws whether its versions are mixed, and those shares were not counted. In a separate 100 mixed seeds, 45 rolled machines back and 89 finalized the upgrade.
+The open failure occurred once, so the last run's result does not mean that it is gone.
 
 ## Failures
 
@@ -22,9 +36,17 @@ They used the `simulation` profile with thin link-time optimization, which keeps
 | 151000345, from an earlier run at `63c583f4` | The same | The simulator. All sequencers had started with slow clocks, so the jump was right, and the check allows that refusal. But it read the result of the last attempt, and an earlier hedged attempt had ended the write. It now reads the failure that made the client give up. |
 | 200001816 | A replica lost a transaction that it had reported | The simulator. The replica had entered a recovered log, which had dropped that unacknowledged transaction, and restarted before the reference log had followed. The check now requires only [what the recovery kept](review-of-release-0.3.md#changed-tests) of such a start. The final checks still require every acknowledged write. |
 | 201001313, 201004091, 201010305 | A put reopened a cancelled key | The simulator. A cancel had guessed a future offer id, and its rejection was logged after the offer's post. The model took that entry for a late cancel. |
+| 204003088 | A replica lost a transaction that it had reported | The simulator. A rebuild on a full disk had [given up the old files](bugs/rebuild-space.md), as designed, and the replica was then killed. The simulator now counts that as a damaged disk. |
 
 Each seed with a fixed cause passes with the fix, on code that replays it identically up to the affected step. Seed 151000345 had been taken for the known issue of seed 910117, because the message is the same.
-The three corrections of the simulator have no scenario of their own.
+The four corrections of the simulator have no scenario of their own.
+
+## The leader's queue
+
+A seed has too few requests to fill the [leader's queue](scale-twenty.md), so no run above reaches it. We therefore changed a copy of `36d0a0a8` to certify one batch per poll, and to refuse a quarter of the batches that had waited. That refusal occurred in 49 of 60 seeds.
+
+Of 4,000 seeds from 211,000,000 on, half of them wide, one failed. In 211002180, two replicas were still copying 60 s after the last fault. The run had ten times the usual requests, pages of two entries and disks of up to 20 ms, like [seed 7100061](simulator.md#seeds-that-the-new-copies-affected).
+With a longer timeout, for the diagnosis only, the last slot move ended after 80 s and all checks passed. The queue had no visible part in it. The timeout is unchanged, and this failure has no test.
 
 ## Upgrades during faults
 
