@@ -176,6 +176,7 @@ is commit `40315b4`. Begin with [commit-design](commit-design.md). A section nam
 | [one-machine-capacity](one-machine-capacity.md) | What limits 32 cores, where their time goes, and each target of capacity with what stands in its way |
 | [fault-targets](fault-targets.md) | Each target for the cost of a dead or slow machine, with its measurement and what stands in the way |
 | [scale-twenty-on-real-machines](scale-twenty-on-real-machines.md) | A saturated leader queues its batches instead of being replaced, and scale 20 needs sequencers with two cores. |
+| [release-on-real-machines](release-on-real-machines.md) | The release on 100 to 410 servers: the base load, scale 10, faults, and where the time goes |
 
 ## Checks and reviews
 

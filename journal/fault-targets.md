@@ -4,7 +4,7 @@ The aim was that the death or slowness of any one machine costs less than 100 ms
 
 - **Local** is `382cc5bb`, built with `--release`, on 30 machines of one otherwise idle host with 32 cores. `fault-matrix.toml` and `slow-machines.toml` each ran whole twice, as `folkring bench WORKLOAD --machines 30`.
   All four runs passed, without a violation or an unverified event in 90 million requests. A quiet second had a p99 of 7.4 to 9.5.
-- **Real** is 100 one-core servers, with stall-free figures. These are the earlier runs of [the first takeover](failover-on-real-machines.md) and of [the lost domains](faults-under-load.md#the-same-two-runs-again), and were not repeated.
+- **Real** is 100 one-core servers, with stall-free figures. These are the earlier runs of [the first takeover](failover-on-real-machines.md) and of [the lost domains](faults-under-load.md#the-same-two-runs-again).
 
 ## The targets
 
@@ -20,6 +20,16 @@ The aim was that the death or slowness of any one machine costs less than 100 ms
 | 8 | No fault, at the base load | p99 40, and a move only where it helps | | `81ae9de4`: 50. `a3b60b1`: 9 to 14 map changes per minute, as before. | **Missed** |
 
 `faults.toml` and `gray-faults.toml` ran whole on real machines with `0fbd42b`, without a violation.
+
+[The release's own run](release-on-real-machines.md#faults) on real machines followed, with `b5c5b670`, and had no refusal:
+
+| Row | Measured | Result |
+|---|---|---|
+| 1 | Gaps of 81 and 112, p99 122 and 174 | **Missed** in one of two |
+| 2 | p99 46 to 87 | Met in all nine |
+| 3 | Gaps of 37, 108 and 468, p99 170, 274 and 721 | **Missed** in one of three, by a second election |
+| 4 | p99 79, 157 and 293, against 107 | **Missed** in two of three |
+| 8 | 40.2, 40.7 and 44.3, with 2 to 6 map changes in 30 s | **Missed** |
 
 ## What stands in the way
 

@@ -136,3 +136,37 @@ operator in two cases, and only if a status names the sequencer whose disk the s
 |---|---|
 | Another has restarted | Sent `accept-surviving-disks` |
 | Another of three is on the broken machine; the loss was earlier corruption, found late | Repaired that machine |
+
+## Real machines before release 0.3.0
+
+The manual's page on scaling had these figures at `63c583f4`. Those of `821e3bb` and `a3b60b1` were built with `--profile dist`. The first three rows are planned for scale 4, and each p99 is for all requests and then stall-free.
+
+| Servers | Layout | Commit | Planned scale | Scale | Seconds | Cleared p50 | p99 | Feed lag p99, stall-free | Omitted loops |
+|---|---|---|---|---|---|---|---|---|---|
+| 100 | Inline | `a3b60b1` | 4 | 1 | 30 | 38 | 108; 96 | 115 | 12% |
+| 100 | Inline | `a3b60b1` | 4 | 3 | 30 | 46 | 102; 91 | 118 | 9% |
+| 100 | Inline | `a3b60b1` | 4 | 4 | 30 | 60 | 162; 110 | 130 | 16% |
+
+The other sizes ran inline with commit `821e3bb`, and have figures only for all requests:
+
+| Servers | Planned scale | Scale | Seconds | Loops/s | Cleared p50 | p99 | Rejected p99 | Cancel p99 | Feed lag p99 | Clear efficiency | Send delay p99 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 25 | 2 | 1 | 25 | 8,200 | 57 | 295 | 301 | 240 | 363 | 0.992 | 1.8 |
+| 25 | 2 | 2 | 25 | 8,200 | 156 | 4,080 | Refused | 1,294 | 18,088 | 0.698 | 2.5, invalid |
+| 50 | 3 | 1 | 25 | 8,200 | 24 | 43 | 39 | 46 | 185 | 1.000 | 1.1 |
+| 50 | 3 | 3 | 25 | 24,200 | 37 | 79 | 65 | 85 | 86 | 1.000 | 1.2 |
+| 300 | 10 | 1 | 25 | 8,200 | 29 | 82 | 57 | 86 | 93 | 1.000 | 3.4, invalid |
+| 300 | 10 | 6 | 25 | 47,800 | 52 | 196 | 138 | 111 | 260 | 0.998 | 1.9 |
+| 300 | 10 | 8 | 25 | 61,600 | 65 | 971 | 827 | 700 | 1,204 | 0.978 | 8.1, invalid |
+| 300 | 10 | 10 | 120 | 75,600 | 130 | 618 | 404 | 303 | 938 | 0.974 | 11, invalid |
+| 300 | 10 | 12 | 25 | 76,500 | 228 | 1,004 | Refused | 262 | 1,638 | 0.779 | 5.5, invalid |
+
+"Refused" means that more than 1% of those requests ran out of attempts.
+
+| Servers | Highest scale that met a p99 of 125 ms and a feed lag of 250 ms | Limiting role |
+|---|---|---|
+| 25 | None | Five write gateways are 71% busy at scale 1, each with 8,000 packets/s against a budget of 3,500. |
+| 50 | 3; no higher scale was run | Write gateways are 60% busy at scale 3, each with 4,600 packets/s. |
+| 100 | 3, or 4 without the generators' stalls; scale 7 misses them | At scale 7, write gateways are 57% busy, proxies 52% and log servers 50%, so a burst takes seconds to clear. |
+| 200 | 10; no higher scale was run | The leader, the log servers, storage and the write gateways are each about 50% busy. |
+| 300, inline | 1, in an invalid run; scales 2 to 5 were not run | The leader is 66% busy at scale 6, and saturates in its burst. Its [roofline](../journal/leader-roofline.md) is 20%. |
