@@ -146,6 +146,26 @@ I looked for the cause of the wide gaps with 15 restarts of single machines. Two
 With the workload's 300 fleets, three runs at scales 0.02 and 0.05 had up to 24,722 failed attempts in a step, and the one with a debug build had failed requests. I suspected the restarts. But the timeouts also came during the finalization, the sampled time was in the client's
 stages, and they vanished with 20 fleets. At that scale the generator has one thread for all its clients, which the busy host starved.
 
+### The proof
+
+This is the first and only inline run of `tools.check_rolling_upgrade` at scale 1 with the two real builds: `63c583f4` and `bf709ded`, both `--release`. The 32-core host was otherwise nearly idle. The load had 300 feeds and the new build's client, and
+one `backup --follow` of the new build ran throughout. A run detects gaps from 4 ms on.
+
+| Step | Duration | Longest gap | Failed attempts |
+|---|---|---|---|
+| Forward | 88.5 s | 30 ms | 0 |
+| Back | 94.0 s | 58 ms | 0 |
+| Forward, one machine | 26.7 s | 9 ms | 0 |
+| Power loss of all machines, mixed | 2.0 s | 1,469 ms | 178,072 |
+| Forward, the other two | 34.9 s | 12 ms | 0 |
+| Finalize | 0.6 s | 10 ms | 0 |
+| Restart at version 2 | 57.3 s | 9 ms | 0 |
+
+- None of the 35.6 million requests, the book's posts included, had a violation or lacked evidence. The p99 of cleared loops was 11.8 ms over the first three steps, and 8.0 ms over the last three.
+- Requests failed only in the run of the power loss, with a share of 0.4%. The workload gives up after five attempts of 1 s, and the backlog also caused 70,524 `OVERLOADED` refusals.
+- The old build restored the archive in the mixed state, and the new one after the finalization. The old one then refused the cluster and the archive.
+- The long waits of a roll were for the proxy's cache, whose copying yields to the load.
+
 ## The rules in detail
 
 This is the behaviour at commit `63c583f4`.
