@@ -148,23 +148,28 @@ stages, and they vanished with 20 fleets. At that scale the generator has one th
 
 ### The proof
 
-This is the first and only inline run of `tools.check_rolling_upgrade` at scale 1 with the two real builds: `63c583f4` and `bf709ded`, both `--release`. The 32-core host was otherwise nearly idle. The load had 300 feeds and the new build's client, and
-one `backup --follow` of the new build ran throughout. A run detects gaps from 4 ms on.
+These are the only two runs of `tools.check_rolling_upgrade` at scale 1 with the two real builds: `63c583f4` and `bf709ded`, both `--release`. The 32-core host was otherwise nearly idle. The load had 300 feeds and the new build's client, and
+one `backup --follow` of the new build ran throughout. Cells have the duration and the longest gap. A run detects gaps from 4 to 7 ms on.
 
-| Step | Duration | Longest gap | Failed attempts |
-|---|---|---|---|
-| Forward | 88.5 s | 30 ms | 0 |
-| Back | 94.0 s | 58 ms | 0 |
-| Forward, one machine | 26.7 s | 9 ms | 0 |
-| Power loss of all machines, mixed | 2.0 s | 1,469 ms | 178,072 |
-| Forward, the other two | 34.9 s | 12 ms | 0 |
-| Finalize | 0.6 s | 10 ms | 0 |
-| Restart at version 2 | 57.3 s | 9 ms | 0 |
+| Step | Inline, three machines | Five machines, two stripes, two cache partitions |
+|---|---|---|
+| Forward | 88.5 s, 30 ms | 47.5 s, 15 ms |
+| Back | 94.0 s, 58 ms | 51.0 s, 37 ms |
+| Forward, the first machines | 26.7 s, 9 ms | 27.4 s, 10 ms |
+| Power loss of all machines, mixed | 2.0 s, 1,469 ms | 17.0 s, 2,567 ms |
+| Forward, the others | 34.9 s, 12 ms | 20.1 s, 12 ms |
+| Finalize | 0.6 s, 10 ms | 0.9 s, 15 ms |
+| Restart at version 2 | 57.3 s, 9 ms | 49.7 s, 10 ms |
+| Failed attempts outside the power loss | 0 | 0 |
+| Failed attempts after it; of those, `OVERLOADED` | 178,072; 70,524 | 1,000,983; 630,300 |
+| Failed requests in the run of the power loss | 0.4% | 6.3% |
+| p99 of cleared loops in the first three steps; in the last three | 11.8; 8.0 ms | 17.0; 22.4 ms |
+| Recorded requests, the book's posts included; violations or unverified ones | 35.6 million; 0 | 27.8 million; 0 |
 
-- None of the 35.6 million requests, the book's posts included, had a violation or lacked evidence. The p99 of cleared loops was 11.8 ms over the first three steps, and 8.0 ms over the last three.
-- Requests failed only in the run of the power loss, with a share of 0.4%. The workload gives up after five attempts of 1 s, and the backlog also caused 70,524 `OVERLOADED` refusals.
+- A request fails after five attempts of at most 1 s. I did not diagnose why the wide cluster refused so many more after its power loss; its caches start empty.
 - The old build restored the archive in the mixed state, and the new one after the finalization. The old one then refused the cluster and the archive.
-- The long waits of a roll were for the proxy's cache, whose copying yields to the load.
+- The long waits of an inline roll were for the proxy's cache, whose copying yields to the load.
+- The wide gaps of the rehearsals did not recur on the quiet host. No upgrade between the two builds ran on real machines.
 
 ## The rules in detail
 
