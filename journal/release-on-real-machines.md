@@ -72,4 +72,4 @@ In `fault-matrix.toml`, the third fault of the leader hit a machine that had han
 | 2.5 | They suspect it, but elect nobody at the first attempt. |
 | 2.9 | One wins after the full election timeout. |
 
-We found this after the code was frozen, and have not reproduced it. A leader that is being replaced should hand over before it leaves the group.
+We found this after the code was frozen, so it is a known issue. `known_issue_successor_that_is_being_replaced_causes_a_second_election` reproduces it with a gap of 421 ms. A leader that is being replaced should hand over before it leaves the group.

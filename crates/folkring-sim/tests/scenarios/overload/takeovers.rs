@@ -2,7 +2,9 @@
 //!
 //! Run with `--nocapture` for the simulated figures in `journal/cheap-takeover.md`.
 
+use folkring_gateway::ReadRequest;
 use folkring_sim::{BudgetRun, Cluster, CrashKind, MILLISECOND, SECOND, SimulationConfig};
+use folkring_wire::admin::AdminCommand;
 use folkring_wire::{MachineId, Role};
 
 use super::faults::{cut_off_machine, cut_power};
@@ -261,4 +263,29 @@ pub fn zone_that_fails_costs_at_most_200_ms_and_its_return_no_refusal() {
         assert!(gap_ms <= 200 && p99_ms <= 300 && return_p99_ms <= 50);
         assert_eq!(run.get_counter("gateway_overload_refusals"), 0);
     }
+}
+
+/// The leader's zone fails while a follower is being replaced. If that one takes over, it later leaves the group without a handover.
+#[test]
+#[should_panic(expected = "a second gap")]
+fn known_issue_successor_that_is_being_replaced_causes_a_second_election() {
+    let gaps_ms = [0, 1, 2, 3].map(|rank| {
+        let mut run = start_run(0);
+        let leader = run.fixture.cluster.find_leader().unwrap();
+        let map = run.fixture.cluster.map.clone();
+        let machine_id = run.fixture.get_machine(map.select_follower(rank, leader));
+        let zone = map.get_zone(leader).unwrap();
+        run.fixture
+            .execute_read(ReadRequest::Admin(AdminCommand::DrainMachine { machine_id }), None)
+            .unwrap();
+        for (&machine_id, _) in map.machines.iter().filter(|(_, machine)| machine.zone == zone) {
+            pause_machine(&mut run.fixture.cluster, machine_id);
+        }
+        run.fixture.gateways.retain(|&gateway| map.get_zone(gateway) != Some(zone));
+        run.offer_load(1, 500);
+        let start_ms = run.now_ms;
+        run.offer_load(1, 8_000);
+        run.find_longest_gap_ms(start_ms)
+    });
+    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms <= 200), "a second gap exceeds 200 ms: {gaps_ms:?}");
 }
