@@ -87,8 +87,17 @@ with `--requests-per-s 30000 --offers 2000000 --feeds 30 --storage-groups 2`, an
 |---|---|---|---|---|---|---|---|
 | Inline | `b08eca48` | 25,880 | 81,860 | 7,865,624 | 8,134 | 16 s | 0 |
 | Wide | `b08eca48` | 25,790 | 64,388 | 7,405,099 | 437 | 16 s | 0 |
+| Inline, degraded | `b5c5b670`, not finalized | 25,812 | 13,012 | 6,999,964 | 22,365 | 13 s | 0 |
+| Wide | `b5c5b670` | 25,857 | 40,737 | 7,705,383 | 866 | 17 s | 0 |
 
-**The failure of `821e3bb` did not recur.** Every recovery succeeded at its first attempt, in 2 to 6 s, and no node's log shows a panic. The pauses include the time until the machines were started again.
+**The failure of `821e3bb` did not recur.** Every recovery succeeded at its first attempt, in 2 to 9 s, and no node's log shows a panic. The pauses include the time until the machines were started again.
+
+The last two rows ran on other machines, after the last fix. **Their inline run was degraded, and we did not find out why.** Nothing cleared in its first 11 s, before any fault and while all servers still ran `63c583f4`.
+The benchmark then had 5.8 million timeouts and left 500,305 requests unresolved, and the recorder made a sixth of its usual exchanges. The clients' machine lost 7% of its time to the hypervisor, so we suspect that machine
+or its network, but did not rule out the product. The wide run had 1.5 million timeouts, against 0.4 million before.
+
+In that inline run, the second `cluster restart`, which ran on the clients' machine, exited with status 1 after 19 s and upgraded no machine. Its message was not kept. `finalize-upgrade` then refused, as it must.
+The next power loss started all machines with the new binary, so steps 3 to 6 ran at cluster version 1. The same command succeeded in the other three runs.
 
 ## Observations
 
