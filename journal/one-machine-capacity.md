@@ -89,7 +89,7 @@ and waits for it longer than it runs. It has nowhere else to go: the 26 unreserv
 | The same with a real batch auction's terms | 9 | **Met**: 8.6 | |
 | Snapshot bytes per offer: generated; a real barter event | 13; 25 | **Met**: 10.0; 17 | In chunks of 90 offers the event takes 27, [a miss](compact-feed.md). |
 | A cache follows one change of 60 million offers | 90 ns | Missed: 126 | Two thirds of its samples wait for [2.6 random cache lines](cache-rows.md) per change. |
-| Highest passing scale on 32 cores | 8 | Missed: 6 has a p99 of 50.4 ms against 50, and 5 has no complete run | The cores, as above. The generator takes 9.8, and the gateways' connections 5.3. With a tenth of the book, scale 8 had 51 and 43 ms. |
+| Highest passing scale on 32 cores | 8 | Missed: 6 has a p99 of 50.4 ms against 50, and 5 passes with 21 ms. Another run of 5 had 24 ms, but we cut off its verdict. Scale 4 had passed with 12.7 ms at `821e3bb` | The cores, as above. The generator takes 9.8, and the gateways' connections 5.3. With a tenth of the book, scale 8 had 51 and 43 ms. |
 | Rate over PostgreSQL's | 10 | Missed: 6.1 | That is 2 million requests/s. All threads took 19.9 cores at 1.275 million, so it needs 31. At 1.53 million, with the retries of that overload, the three gateways' event loops took 3.0 cores and the generator 13.8 of its 15. |
 | CPU s per million requests | 6 | Missed: 8.5 | No single role. Of 9.3 in a run at 1.275 million/s, the replicas had 3.6, the connection threads 2.1, the event loops 1.3, the proxies 1.3 and the logs 1.1. |
 | Highest scale on 100 one-core servers | 7 | Missed: 4. Scale 7 has [a p99 of 291 ms](../docs/scaling.md). | At scale 7 the write gateways are 59% busy and the log servers over half, so a burst or a slow host takes seconds to clear. |
