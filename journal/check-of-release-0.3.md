@@ -96,6 +96,9 @@ The last two rows ran on other machines, after the last fix. **Their inline run 
 The benchmark then had 5.8 million timeouts and left 500,305 requests unresolved, and the recorder made a sixth of its usual exchanges. The clients' machine lost 7% of its time to the hypervisor, so we suspect that machine
 or its network, but did not rule out the product. The wide run had 1.5 million timeouts, against 0.4 million before.
 
+The inline run's stages support that suspicion. The median cleared loop spent 139 ms in `client_network` and at most 3 ms in each stage of the servers, and no server logged anything in those first 11 s. That stage
+includes a gateway's intake, so this is no proof.
+
 In that inline run, the second `cluster restart`, which ran on the clients' machine, exited with status 1 after 19 s and upgraded no machine. Its message was not kept. `finalize-upgrade` then refused, as it must.
 The next power loss started all machines with the new binary, so steps 3 to 6 ran at cluster version 1. The same command succeeded in the other three runs.
 
